@@ -1,6 +1,6 @@
 # Z1446: After the upgrade, an anchor's earlier dump stops its validator until an operator vouches
 
-> 2027-01-09, `d4ce3c25`. Rank 3. **Open.**
+> 2027-01-09, `d4ce3c25`. Rank 3. **Partly fixed.**
 
 ## How it showed
 
@@ -10,10 +10,21 @@ A model found it, as a tester of `d4ce3c25`. A validator was upgraded, and `lant
 
 That dump's table has no id, and the key file now names one.
 
-## Why it is open
+## The fix
 
-To take a table with no id by its row would undo [Q2's fix](Q2-two-roles-two-anchors.md) for a key that had rows in two tables on `619b9194`. No fix was built. The changelog says to back the database up again.
+A table from before ids is given a hash of its cluster, database and schema, in place of a random id. So a table with no id passes if it is in that very place, and has the key's row. Such a row vouches for nothing until it has been stamped.
+
+## What it cost
+
+A second request, after one that finds another id or none. Two physical copies of one cluster give their old tables the same id, as they would have after `setup`.
+
+## What is left
+
+A dump that is restored into another cluster still needs `--lost`.
+
+To take a table with no id by its row would undo [Q2's fix](Q2-two-roles-two-anchors.md) for a key that had rows in two tables on `619b9194`. The changelog says to back the database up again.
 
 ## Tests
 
+`a_dump_from_before_setup_is_known_only_in_its_old_place_and_vouches_for_nothing` in `cli/tests/anchor/tables.rs`.
 `a_dump_from_before_the_table_had_an_id_needs_no_operator`, in `cli/tests/anchor/operating.rs`, is expected to fail.

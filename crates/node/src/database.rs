@@ -31,6 +31,14 @@ const CREATE: &str = "CREATE TABLE lantern_anchors (
 const LABEL: &str = "SELECT max(description) AS comment, coalesce(left(split_part(max(description), 'lantern-anchor:', 2), 32), '') AS id
     FROM pg_description WHERE (objoid, classoid, objsubid) = ('lantern_anchors'::regclass, 'pg_class'::regclass, 0)";
 
+/// The id that a table from before ids is given. It names its cluster, database and schema, and so a dump that is put back there.
+const PLACE: &str =
+    "md5(concat_ws(' ', (SELECT system_identifier FROM pg_control_system()), current_database(),
+    (SELECT relnamespace::regnamespace FROM pg_class WHERE oid = 'lantern_anchors'::regclass)))";
+
+/// Whether the row was restored. The test depends on how the table is known, so it is put in last.
+const IS_FOREIGN: &str = ":is_foreign";
+
 const DIVISION_BY_ZERO: &str = "22012";
 const UNDEFINED_TABLE: &str = "42P01";
 const READ_ONLY: &str = "25006";
@@ -149,6 +157,8 @@ enum Table {
     Any,
     /// The one with the id in its file.
     ById,
+    /// The same, as it was before it had an id: the one in that [`PLACE`], with the key's row.
+    ByPlace,
     /// Its file has no id. So it is the one that has the key's row, or that this process has seen to have it.
     ByRow,
 }
@@ -239,15 +249,17 @@ impl Database {
         }
         // A table that replaces a lost one gets its id, so that every copy of every key file that names it stays good.
         let id = known.as_ref().and_then(|id| hex::decode(id).ok());
-        let id = hex::encode(id.unwrap_or_else(|| rand::random::<[u8; 16]>().into()));
+        let id = id.map_or("NULL".into(), |id| format!("'{}'", hex::encode(id)));
+        let fresh = hex::encode(rand::random::<[u8; 16]>());
         // Of two that made it at once, one would fail. `IF NOT EXISTS` looks in only one schema, and could hide a table in the next.
         let making = format!(
             "SELECT pg_advisory_xact_lock(7400);
-             DO $$ DECLARE label record; BEGIN
-                 IF to_regclass('lantern_anchors') IS NULL THEN {CREATE}; END IF;
+             DO $$ DECLARE label record; wanted text := {id}; BEGIN
+                 IF to_regclass('lantern_anchors') IS NULL THEN {CREATE}; wanted := coalesce(wanted, '{fresh}'); END IF;
                  SELECT * INTO label FROM ({LABEL}) AS it;
                  IF label.id = '' THEN
-                     EXECUTE format('COMMENT ON TABLE lantern_anchors IS %L', concat_ws(' ', label.comment, 'lantern-anchor:{id}'));
+                     EXECUTE format('COMMENT ON TABLE lantern_anchors IS %L',
+                         concat_ws(' ', label.comment, 'lantern-anchor:' || coalesce(wanted, {PLACE})));
                  END IF;
              END $$;"
         );
@@ -270,18 +282,18 @@ impl Database {
             return self.run("").await;
         };
         let (key, new) = (&self.key, quoted(new));
-        let (stamp, is_foreign) = (stamp::next("lantern_anchors.swaps"), stamp::is_foreign());
+        let stamp = stamp::next("lantern_anchors.swaps");
         let change = match expects.map(quoted) {
             // Only an expression in SET sees the very version that is replaced. The setting ends with the transaction.
             Some(expects) => format!(
                 "UPDATE lantern_anchors SET head = {new},
                      swaps = {stamp} + (set_config('lantern.replaced', xmin::text, true) IS NULL)::int
-                 WHERE (network, validator) = ({key}) AND head IN ({expects}, {new}) AND NOT {is_foreign};"
+                 WHERE (network, validator) = ({key}) AND head IN ({expects}, {new}) AND NOT {IS_FOREIGN};"
             ),
             None => format!(
                 "INSERT INTO lantern_anchors VALUES ({key}, {new}, {})
                  ON CONFLICT (network, validator) DO UPDATE SET head = {new}, swaps = {stamp}
-                 WHERE lantern_anchors.head = {new} OR (lantern_anchors.head IS NOT NULL AND {is_foreign});",
+                 WHERE lantern_anchors.head = {new} OR (lantern_anchors.head IS NOT NULL AND {IS_FOREIGN});",
                 stamp::next("0")
             ),
         };
@@ -340,17 +352,17 @@ impl Database {
         // Any number of tables may have no id.
         let id = self.id.lock().clone().filter(|id| !id.is_empty());
         let id = id.map_or("NULL".into(), |id| format!("'{}'", hex::encode(id)));
-        let by_row = match self.table {
+        let is_ours = |it: &str| format!("encode({it}::bytea, 'hex') = {id}");
+        let key = &self.key;
+        let has_row =
+            format!("EXISTS (SELECT FROM lantern_anchors WHERE (network, validator) = ({key}))");
+        let test = match self.table {
             Table::Any => return String::new(),
-            Table::ById => String::new(),
-            Table::ByRow => format!(
-                "OR EXISTS (SELECT FROM lantern_anchors WHERE (network, validator) = ({}))",
-                self.key
-            ),
+            Table::ById => is_ours("id"),
+            Table::ByPlace => format!("id = '' AND {} AND {has_row}", is_ours(PLACE)),
+            Table::ByRow => format!("{} OR {has_row}", is_ours("id")),
         };
-        format!(
-            "SELECT 1 / count(*) FROM ({LABEL}) AS it WHERE encode(id::bytea, 'hex') = {id} {by_row};"
-        )
+        format!("SELECT 1 / count(*) FROM ({LABEL}) AS it WHERE {test};")
     }
 
     /// Commits `change`, and returns the row as that left it.
@@ -361,12 +373,25 @@ impl Database {
 
     /// The same, with the whole answer.
     async fn commit(&mut self, change: &str) -> Result<(Row, PgRow), Problem> {
+        let outcome = self.attempt(change).await;
+        self.table = match (&outcome, self.table) {
+            (Err(Problem::OtherTable), Table::ById) => Table::ByPlace,
+            (Err(Problem::OtherTable), Table::ByPlace) => Table::ById,
+            _ => return outcome,
+        };
+        self.attempt(change).await
+    }
+
+    /// The same, if the table is known as it last was. In `change`, [`IS_FOREIGN`] stands for that test.
+    async fn attempt(&mut self, change: &str) -> Result<(Row, PgRow), Problem> {
         let (guard, table) = (self.guard(), self.table);
         let id = match table {
-            Table::ById => "NULL::text".into(),
+            Table::ById | Table::ByPlace => "NULL::text".into(),
             _ => format!("(SELECT id FROM ({LABEL}) AS it)"),
         };
-        let is_foreign = stamp::is_foreign();
+        // A table that has lost its id has been restored.
+        let is_foreign = stamp::is_foreign(table == Table::ByPlace);
+        let change = change.replace(IS_FOREIGN, &is_foreign);
         let statements = format!(
             "SET LOCAL statement_timeout = {}; {guard} {change}
              SELECT head, swaps, {id} AS id, {is_foreign} AS is_foreign, pg_is_in_recovery() AS is_standby,

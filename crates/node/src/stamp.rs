@@ -35,10 +35,11 @@ pub(crate) fn next(last: &str) -> String {
     )
 }
 
-/// Whether the row was put here by anything but the write that stamped it.
-pub(crate) fn is_foreign() -> String {
+/// Whether the row was put here by anything but the write that stamped it. One with no stamp gives `if_unstamped`.
+pub(crate) fn is_foreign(if_unstamped: bool) -> String {
     format!(
-        "(lantern_anchors.swaps >= {LEAST} AND lantern_anchors.swaps % {} = 0 AND (lantern_anchors.swaps >> {ZERO_BITS}) % {} <> {})",
+        "(CASE WHEN lantern_anchors.swaps >= {LEAST} AND lantern_anchors.swaps % {} = 0
+             THEN (lantern_anchors.swaps >> {ZERO_BITS}) % {} <> {} ELSE {if_unstamped} END)",
         1 << ZERO_BITS,
         1 << HASH_BITS,
         hash("lantern_anchors.xmin")

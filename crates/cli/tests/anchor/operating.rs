@@ -379,7 +379,7 @@ async fn a_store_that_has_accepted_a_loss_is_not_trusted_as_after_a_reboot() {
     cluster.succeeds(1, "trust", "count its own disk");
 }
 
-/// Bug Z1446.
+/// What is left of bug Z1446: the table is not in the place that the key's id names, as in another cluster.
 #[tokio::test]
 #[should_panic(expected = "is not the one that this key was enrolled in")]
 async fn a_dump_from_before_the_table_had_an_id_needs_no_operator() {

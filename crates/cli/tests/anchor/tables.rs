@@ -122,3 +122,26 @@ async fn only_enrolling_dates_a_key_file_and_the_id_holds_nothing_else() {
         cluster.succeeds(0, "anchor setup", "is ready");
     }
 }
+
+/// Bug Z1446.
+#[tokio::test]
+async fn a_dump_from_before_setup_is_known_only_in_its_old_place_and_vouches_for_nothing() {
+    let (mut cluster, postgres) = anchored().await;
+    cluster.kill(&ALL);
+    postgres.sql("COMMENT ON TABLE lantern_anchors IS NULL");
+    drop_id(&cluster);
+    cluster.succeeds(0, "anchor setup", "is ready");
+    (1..4).for_each(|id| cluster.succeeds(id, "anchor setup --lost", "is ready"));
+
+    postgres.sql("COMMENT ON TABLE lantern_anchors IS NULL; UPDATE lantern_anchors SET swaps = 7");
+    cluster.succeeds(0, "anchor status", "was restored");
+    cluster.restart(&ALL).await;
+    cluster.succeeds(0, "anchor setup", "is ready");
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+
+    postgres.sql(
+        "CREATE SCHEMA other; CREATE TABLE other.lantern_anchors AS TABLE lantern_anchors;
+         ALTER ROLE lantern SET search_path = other",
+    );
+    cluster.refuses(0, "anchor status", REFUSAL);
+}
