@@ -79,7 +79,7 @@ With seals, seeds 1000 to 1389 had no violation beside hoarders, beside reboots 
 | Attack | What came of it |
 |---|---|
 | A hostile listed gateway | Its padded batches stopped votes in the second turn: [Z1241](../bugs/Z1241-a-gateway-walks-round-the-gate.md), fixed. Bursts with no padding were not played. |
-| Many addresses drain the allowance for deliveries | Sixteen keep out a receipt for as long as they go on: [Z1240](../bugs/Z1240-sixteen-addresses-keep-out-a-receipt.md), **open**. |
+| Many addresses drain the allowance for deliveries | Sixteen keep out a receipt for as long as they go on: [Z1240](../bugs/Z1240-sixteen-addresses-keep-out-a-receipt.md), fixed. [Z1600](../bugs/Z1600-many-payers-delay-a-receipt.md) is left. |
 | Liars want everything sealed | `!!!!.!!-!!.!!!!!.!`, with a peak of 3.0 MiB. Checkpoints come a turn or two later, and no vote stops. |
 | A signer restarts | The liar gets one more signature from it, and no more. |
 | An archive restarts | It has nothing left to forget. |
@@ -87,7 +87,7 @@ With seals, seeds 1000 to 1389 had no violation beside hoarders, beside reboots 
 
 ## The siege of 100
 
-**It still makes no checkpoint in its eight turns.** Validator 0 noted 981 entries with the old seals, and 713 with the new. We stopped both runs before their last read.
+[U63](../bugs/U63-the-siege-of-a-hundred.md) traces this further, and mends a part. Before that, **it made no checkpoint in its eight turns.** Validator 0 noted 981 entries with the old seals, and 713 with the new. We stopped both runs before their last read.
 Each validator's allowance is the same in any committee, but each must verify what all the others let in. And the allowance counts bytes, while among 100 the work is mostly signatures.
 An entry takes 0.5 ms for its bytes and 1.7 ms for its 67 signatures, so a 160th of a core verifies about 90 in a turn. The 67 let in 335 a turn until the gate shrinks, and well over 1,000 in all. That takes over twelve turns, and the test has eight.
 
@@ -96,14 +96,23 @@ A read then worked, in 39 s. It still failed, with 6 payments finished of the 8 
 
 This is not only the test's scale. By arithmetic, 24 MiB of the smallest entries at each of 67 validators take one whole core about 550 s.
 
+## The watch
+
+The simulator's watch passed over signatures for seals. [It now checks](../../crates/sim/src/cluster/seal_watch.rs) that an honest validator signs only what was offered, and only runs that votes have certified from their start. It caught the planted bug `seal-for-a-settled-slots-rival`.
+
+## On real processes
+
+A debug build with the gate switched on, and with the waiting list, stood [the siege of 60 turns](the-gate.md#runs) once, at 1,000 payments a second on six busy cores. It lacked U63's changes.
+The three honest validators took 2,684 padded batches, and made 20 checkpoints. All 182,000 payments were confirmed, the slowest in 464 ms, and the slowest read took 7.8 s. The lab reported 450 MiB of disk, in a budget of 512. No merchant or indexer ran, so nothing read the sealed receipts.
+
 ## What switching on still takes
 
 We would keep the gate: we know of no way left for it to lose a receipt. In order:
 
 1. **Have a new tester attack the seals,** above all the mark, whole runs, and whatever trusts a receipt's `issued`.
-2. **Mend Z1240.** As it is, the gate lets strangers with a stock break P7, which holds without it.
-3. **Price signatures, or divide the allowance by the committee's size,** until the siege of 100 passes. Design that together with step 2.
+2. **Judge Z1600.** A stock from many payers can delay a receipt beyond the 30 s of P7.
+3. **Read votes and signatures ahead of fetched entries,** until the siege of 100 passes.
 4. **Give a seal's signature a request of its own,** in the next version of the wire. Then delete `await_signers`, see whether `follow/proofs.rs` still earns its place, and retire `Entry::Seal` and `SignedSeal`, which nobody makes.
-5. **Teach every checker the mark.** Only `DoubleVote` and the simulator know it. Look at the lab's checker, the one in Go, and the fuzzer's validator. Put the mark in `docs/protocol.md` and P3, and add a sealed receipt to the vectors. Only Rust has verified one.
+5. **Teach every checker the mark.** Only `DoubleVote` and the simulator know it. Look at the lab's checker, the one in Go, and the fuzzer's validator. Put the mark in P3, and add a sealed receipt to the vectors. Only Rust has verified one.
 6. **Give `Protocol::SEALS` the next number** on a branch. On real processes, run the siege of 60 turns with a merchant and an indexer, check every receipt, and measure honest load and recovery.
 7. Switch on by a roster, and state the bound that remains, [Z470](../bugs/Z470-a-stock-with-no-padding.md).

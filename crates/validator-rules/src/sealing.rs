@@ -98,7 +98,9 @@ impl Sealer {
             }
             Stage::Offered(open) if now >= open.repeat_at => {
                 open.repeat_at = now + FETCH_TIMEOUT;
-                for &peer in &unsigned {
+                // A signature may wait in our own queue, and a repeat would only put another behind it.
+                let silent = unsigned.iter().filter(|&&peer| !net.has_unread(peer));
+                for &peer in Vec::from_iter(silent) {
                     net.tell(
                         replica,
                         Audience::One(peer),

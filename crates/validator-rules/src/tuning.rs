@@ -299,6 +299,9 @@ pub mod gate {
     /// three quarters of an honest batch may be repeats.
     pub const HONEST_BULK: usize = 8;
 
+    /// The quorum of four validators, among whom a byte of padding costs a byte.
+    pub const PLAIN_QUORUM: u64 = 3;
+
     /// How long an offer can be signed, and its seal is free, beside Δ. An offer that is lost holds up its maker's next for as long.
     pub const SEAL_LIFE: Duration = Duration(15_000);
 

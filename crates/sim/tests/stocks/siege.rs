@@ -144,7 +144,10 @@ impl Siege {
             !self.wipes || scene.cluster.is_voting(1),
             "it never recovered"
         );
-        assert!(read.is_some() && paid >= turns);
+        assert!(
+            read.is_some() && paid >= turns,
+            "payments or reads have stalled"
+        );
         assert!(
             marks.split('.').all(|lost| lost.len() < 16),
             "checkpoints have stopped"
@@ -285,6 +288,33 @@ fn a_siege_of_ten_stops_no_vote_though_liars_list_everything() {
     .lay();
 }
 
+const AMONG_SIXTEEN: Siege = Siege {
+    validators: 16,
+    turn: 30_000,
+    turns: 8,
+    slowdown: 1_000,
+    listed: 0,
+    strangers: 1,
+    ..AMONG_FOUR
+};
+
+/// Bug U63, at a size that CI can afford. No validator could verify what the others let in, if each took as much as among four.
+#[test]
+fn a_siege_of_sixteen_starved_validators_lets_payments_finish() {
+    AMONG_SIXTEEN.lay();
+}
+
+/// What is left of U63. As in the siege of a hundred, one entry from each peer takes three quarters of a turn to verify.
+#[test]
+#[should_panic(expected = "payments or reads have stalled")]
+fn one_entry_a_turn_at_each_validator_stops_no_payment() {
+    Siege {
+        slowdown: 2_800,
+        ..AMONG_SIXTEEN
+    }
+    .lay();
+}
+
 #[test]
 #[ignore = "it takes minutes"]
 fn a_siege_of_thirty_one_stops_no_vote() {
@@ -316,7 +346,7 @@ fn a_siege_of_a_hundred_with_twice_the_processor_stops_no_vote() {
 }
 
 #[test]
-#[ignore = "it takes minutes, and fails: see journal/decisions/seals-that-are-receipts.md"]
+#[ignore = "it takes minutes, and fails: see journal/bugs/U63-the-siege-of-a-hundred.md"]
 fn a_siege_of_a_hundred_stops_no_vote() {
     Siege {
         validators: 100,

@@ -39,7 +39,10 @@ use super::{
     interface::Audience,
     net::Net,
     replica::{Replica, Toll},
-    tuning::follow::{BUSY_AFTER_ANSWER, SAVE_CURSORS_INTERVAL, WASTE_PER_MILLI},
+    tuning::{
+        fetching::UNREAD_TIMEOUT,
+        follow::{BUSY_AFTER_ANSWER, SAVE_CURSORS_INTERVAL, WASTE_PER_MILLI},
+    },
 };
 use crate::weight::entry_weight;
 use checks::Check;
@@ -66,6 +69,8 @@ pub(super) struct Follower {
     saved_transfers: u64,
     /// Until when answers count as keeping us busy.
     busy_until: Instant,
+    /// When fetches could last begin.
+    planned_at: Instant,
     scheduler: Scheduler,
     listers: Listers,
     notes: Notes,
@@ -90,6 +95,7 @@ impl Follower {
             saved_at: Instant::ZERO,
             saved_transfers: 0,
             busy_until: Instant::ZERO,
+            planned_at: Instant::ZERO,
             scheduler: Scheduler::new(replica.network().size()),
             listers: Listers::new(replica.hasher().clone()),
             notes: Notes::default(),
@@ -276,6 +282,14 @@ impl Follower {
         if only_checks && self.checks.is_empty() {
             return;
         }
+
+        // In a siege every peer has entries for us, and its votes and signatures are read only after those. They would all be
+        // too late, so we let the queue drain. That has a limit, since other answers may keep it full.
+        let is_swamped = !self.notes.is_empty() && net.is_backed_up(replica);
+        if is_swamped && now < self.planned_at + UNREAD_TIMEOUT {
+            return;
+        }
+        self.planned_at = now;
 
         let places = Scheduler::places(replica.rejects_batches().is_none());
         let heard_until = replica.heard_until();

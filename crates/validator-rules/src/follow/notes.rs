@@ -78,6 +78,10 @@ impl Notes {
         }
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.notes.is_empty()
+    }
+
     /// Whether the entry is worth fetching from `peer`: it would be let in, or could be noted.
     pub(super) fn may_fetch(
         &self,

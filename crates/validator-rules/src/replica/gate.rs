@@ -17,7 +17,7 @@ use crate::{
     event::Event,
     tuning::{
         follow::CROWDING_PAUSE,
-        gate::{HONEST_BULK, SEAL_LIFE},
+        gate::{HONEST_BULK, PLAIN_QUORUM, SEAL_LIFE},
     },
     weight::entry_weight,
 };
@@ -38,6 +38,7 @@ pub(crate) enum Toll {
 pub(crate) struct Bulk {
     whole: u64,
     padding: u64,
+    surcharge: u64,
     /// Whether a seal of its news would take under half of the room.
     is_sparse: bool,
 }
@@ -46,8 +47,8 @@ impl Bulk {
     fn price(self, toll: Toll) -> u64 {
         match toll {
             Toll::Nothing => 0,
-            Toll::Padding => self.padding,
-            Toll::Whole => self.whole,
+            Toll::Padding => self.padding + self.surcharge,
+            Toll::Whole => self.whole + self.surcharge,
         }
     }
 }
@@ -251,11 +252,20 @@ impl Replica {
         // A batch that is logged is not logged again, but our peers may have to be sent its news.
         let whole = weight - usize::from(is_logged) * size_of_val(&transfers[news..]);
         let plain_proof = 140 * self.network.size() + 1024;
+        let padding = whole.saturating_sub(news * per_transfer + plain_proof) as u64;
         Bulk {
             whole: whole as u64,
-            padding: whole.saturating_sub(news * per_transfer + plain_proof) as u64,
+            padding,
+            surcharge: self.surcharge_on(padding),
             is_sparse: news < enough && whole > 2 * news * Transfer::SIZE + plain_proof,
         }
+    }
+
+    /// Each validator must fetch and verify what all the others let in. So `padding` pays in proportion to the quorum, or that work
+    /// would grow with the committee. This has a limit, so that a full allowance affords any receipt, however liars have padded it.
+    fn surcharge_on(&self, padding: u64) -> u64 {
+        let more = (self.network.quorum() as u64).saturating_sub(PLAIN_QUORUM);
+        (padding * more / PLAIN_QUORUM).min(self.gate.deliveries.usual / 4)
     }
 
     /// Whether any transfer of `run` is news.
