@@ -214,6 +214,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 
 | Page | What was run |
 |---|---|
+| [Testing `d4ce3c25`](runs/testing-d4ce3c25.md) | Eight testers' records and leads, and a verdict on each promise. |
 | [What mending `619b9194` cost](runs/what-mending-619b9194-cost.md) | Payments on one machine, before and after the fixes of rank 1. |
 | [What the documents admitted](runs/what-the-documents-admitted.md) | The ways to fail that the documents and this journal admitted, gathered in one list. |
 | [Testing `619b9194` again](runs/testing-619b9194-again.md) | Three more testers: their records, what held, and the leads that nobody followed. |

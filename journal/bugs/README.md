@@ -514,6 +514,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Open |
 | [U53](U53-the-shops-guide-failed.md) | 3 | The shop's guide failed on a real network | Fixed |
 | [U57](U57-three-flaky-tests.md) | 1 | Three tests failed on a busy machine | Fixed |
+| [U63](U63-the-siege-of-a-hundred.md) | 3 | The simulator's siege of 100 validators fails | Partly fixed |
 | [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
 | [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | Partly fixed |
 | [V1b](V1b-eighteen-old-disks.md) | 1 | Among 100 validators, 18 old disks were enough to spend twice | Fixed |
@@ -637,6 +638,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1402](Z1402-a-gap-stays-pending.md) | 3 | After an outage, a transfer that lacked its predecessor stayed pending | Fixed |
 | [Z1403](Z1403-a-bad-bit-in-the-open-segment.md) | 2 | One bad bit below the checkpoint cost a recovery, if its segment was open | Fixed |
 | [Z1404](Z1404-a-bad-sector-under-the-bookmark.md) | 3 | A bad sector under a vault's bookmark ended every start | Fixed |
+| [Z1405](Z1405-a-damaged-blob-takes-no-relay.md) | 3 | A validator with a damaged blob takes no relay | Open |
 | [Z1420](Z1420-cancel-did-not-stop-a-retry.md) | 1 | `cancel` did not stop a command that was still retrying | Fixed |
 | [Z1421](Z1421-no-receipts-from-an-indexer.md) | 2 | Payouts that were learned from an indexer had no receipts | Fixed |
 | [Z1422](Z1422-restore-unpays-a-counter-sale.md) | 1 | A restore took back sales that a till had made | Fixed |
@@ -656,7 +658,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1442](Z1442-a-corrected-move-lost-the-validator.md) | 3 | Correcting a move dropped the address at which a validator still ran | Fixed |
 | [Z1443](Z1443-a-lost-tombstone-gives-two-voters.md) | 1 | After a move to another anchor, a restore of the old one lets a standby vote beside the validator | Fixed |
 | [Z1444](Z1444-wallet-after-an-accepted-loss.md) | 2 | after an accepted loss, a wallet that had paid since the backup could not pay | Fixed |
-| [Z1446](Z1446-a-dump-from-before-setup.md) | 3 | After the upgrade, an anchor's earlier dump stops its validator until an operator vouches | Open |
+| [Z1446](Z1446-a-dump-from-before-setup.md) | 3 | After the upgrade, an anchor's earlier dump stops its validator until an operator vouches | Partly fixed |
+| [Z1447](Z1447-ready-hides-a-bar.md) | 3 | `/ready` did not say that peers bar the key | Fixed |
 | [Z1448](Z1448-a-backup-after-an-interrupted-one.md) | 2 | After one interrupted backup, the guide's next one held an old ledger | Fixed |
 | [Z1449](Z1449-setup-spoiled-a-key-file.md) | 3 | `anchor setup` spoiled a key file that ended in a comment | Fixed |
 | [Z1451](Z1451-trust-after-an-accepted-loss.md) | 2 | After `--accept-loss`, `/ready` advises `lantern trust`, and a payment is spent again | Fixed |
@@ -668,6 +671,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1561](Z1561-treasury-sends-a-cancelled-payment.md) | 1 | The treasury sent a payment that its wallet had cancelled | Fixed |
 | [Z1580](Z1580-not-found-of-a-confirmed-transfer.md) | 2 | A lookup said `not_found` of a confirmed transfer | Fixed |
 | [Z1581](Z1581-a-gateway-forgets-what-it-let-go.md) | 2 | A gateway that restarts, or lets many transfers go, forgets one that is locked | Open |
+| [Z1600](Z1600-many-payers-delay-a-receipt.md) | 3 | A stock from many payers delays a receipt at the gate | Open |
 | [Z1640](Z1640-a-greeting-blocked-a-start.md) | 3 | An indexer or a shop hung at its greeting if nothing read its output | Fixed |
 | [Z1641](Z1641-repeats-hid-a-rival.md) | 2 | A restarted indexer missed a rival among old repeats | Fixed |
 | [Z1642](Z1642-a-snapshot-revived-an-approval.md) | 2 | A snapshot revived a revoked approval | Fixed |
@@ -678,3 +682,12 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1647](Z1647-a-mistyped-url-showed-its-password.md) | 3 | A URL with `?` and `&` mixed up had its password printed | Fixed |
 | [Z1648](Z1648-a-new-store-wrote-under-a-mount-point.md) | 2 | After a lost store, a validator wrote under an unmounted vault | Fixed |
 | [Z1649](Z1649-a-start-that-must-claim-its-anchor.md) | 3 | A start that must claim its anchor waits on a full disk, though copying and pruning would make room | Open |
+| [Z1670](Z1670-a-restart-blinds-the-lookout.md) | 1 | A restart just before a standby's fence blinded the lookout | Fixed |
+| [Z1671](Z1671-an-undated-key-is-not-barred.md) | 1 | A stale key file that an older build enrolled was not barred | Fixed |
+| [Z1672](Z1672-a-stray-start-stops-payments.md) | 2 | Beside `f` dark validators, a twin that never voted stops payments | Open |
+| [Z1673](Z1673-a-fast-clock-blinds-the-lookout.md) | 1 | After a recovery that began on a fast clock, the lookout ignored a twin | Fixed |
+| [Z1674](Z1674-a-switchover-stops-payments.md) | 2 | Beside `f` dark validators, a clean switchover of an anchor stops payments | Open |
+| [Z1675](Z1675-setup-renews-a-stale-key.md) | 1 | `lantern anchor setup` lifted the bar on a stale key file | Fixed |
+| [Z1676](Z1676-a-second-upgrade-is-a-doubt.md) | 2 | Going back to `619b9194` and upgrading again passed for a restored row | Fixed |
+| [Z1677](Z1677-an-empty-standby-wins-a-switchover.md) | 2 | After a switchover, a standby with no store took the key from a whole log | Fixed |
+| [Z1678](Z1678-a-dated-key-stops-an-earlier-build.md) | 3 | A key that this build enrolled did not vote on `d4ce3c25` | Fixed |

@@ -24,3 +24,21 @@ The real costs are in availability, and each bug's page has its own. The largest
 - A validator whose vault is away stops voting at its disk budget.
 - A treasury that resumes after a possible loss, even a reboot, spends a reserve on a new lane.
 - An expired payment blocks its wallet until its owner cancels it.
+
+## Shops and exchanges, at `6d0a7fdf`
+
+The method is the same. Every run paid each of its 20,000 invoices or withdrawals once.
+
+    lantern-lab merchant --validators 4 --wallets 100000 --seconds 10 --kills 0 --out shop
+    lantern-lab treasury --validators 4 --wallets 1000 --seconds 10 --out exchange
+
+| | `619b9194` | `6d0a7fdf` |
+|---|---|---|
+| An invoice's payment is confirmed: p99, ms | 23, 16, 15 | 15, 19, 16 |
+| Its webhook comes: p99, ms | 311, 180, 186 | 186, 193, 182 |
+| The service's µs for an invoice | 818, 812, 844 | 810, 854, 828 |
+| A withdrawal is accepted: p99, ms | 348, 389, 283 | 201, 244, 186 |
+| Its webhook comes: p99, ms | 631, 705, 836 | 623, 770, 688 |
+| Processor seconds for both, and for the bench above | 362, 362, 364 | 354, 370, 365 |
+
+Nothing is measurably slower. The books were in SQLite, and the validators had no anchors.
