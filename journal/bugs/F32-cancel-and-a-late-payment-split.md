@@ -8,6 +8,8 @@
 
 **Cause.** A call-off is a second transfer for the slot.
 
-**Fix.** None was found. The promises now say that `cancel` signs twice. To say "never", a wallet must get over `f` honest validators to refuse the payment for good. Whoever holds it can reach the others first. With `f` silent, neither side then has a quorum, and nobody can rule out a hidden certificate, as in [K4](K4-a-restore-signs-a-rival.md). An opening in place of the call-off meets the same race. This argument has had no second reader.
+**Fix.** There is none in the wallet, under today's protocol. The promises now say that `cancel` signs twice. To say "never", a wallet must get over `f` honest validators to refuse the payment for good. Whoever holds it can reach the others first. With `f` silent, neither side then has a quorum, and nobody can rule out a hidden certificate, as in [K4](K4-a-restore-signs-a-rival.md). An opening in place of the call-off meets the same race.
+
+A second model checked this argument. It holds only for wallets under today's protocol, and does not show that no protocol could mend this. A call-off pays only its owner, so the owner could give the held money to the payee, if the ledger credited that slot once. That is a sketch, and is not built.
 
 **Test.** `a_payment_that_races_its_call_off_is_paid_or_cancelled`, in `crates/client/tests/sdk/cancelling.rs`, is expected to fail.

@@ -84,16 +84,15 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let wallet = args
         .wallet
         .unlock_since(wallet, &mut began, payments.len())?;
-    let already = payments.len() - review.unsigned;
     let has_staked = args.stake.offer(&wallet, &payments, review, out).await?;
 
     let bar = out.progress("paying", payments.len() as u64);
-    let sent = wallet
-        .pay_all(&payments, |done| bar.set_position(done as u64))
+    let (sent, new) = wallet
+        .pay_and_count(&payments, |done| bar.set_position(done as u64))
         .await
         .map_err(|error| advise(error.after_signing(has_staked.into())))?;
     drop(bar);
-    report(&network, &sent, already, out)
+    report(&network, &sent, sent.len() - new, out)
 }
 
 fn read(file: &Path, wallet: &Wallet, out: Output) -> Result<Vec<Payment>> {
@@ -153,9 +152,10 @@ async fn rehearse(wallet: &Wallet, payments: &[Payment], out: Output) -> Result<
 fn advise(error: Error) -> anyhow::Error {
     let advice = match error.reason() {
         Error::KeyReused(_) => "a row that was already signed has changed; put it back as it was",
-        Error::UnknownTransfers(_) | Error::LooksPaid { .. } | Error::Ambiguous { .. } => {
-            "the payout needs your word"
-        }
+        Error::UnknownTransfers(_)
+        | Error::LooksPaid { .. }
+        | Error::Ambiguous { .. }
+        | Error::PaidApart(_) => "the payout needs your word",
         _ => {
             "the payout has stopped; run the same command with the same wallet, and nobody will be paid twice"
         }

@@ -1,6 +1,6 @@
 //! What can go wrong. An unknown outcome is *pending*, never failed.
 
-use crate::LinkError;
+use crate::{LinkError, UnpaidRows};
 use lantern_protocol::{
     Address, Equivocation, Invalid, Receipt, SignedTransfer, Transfer, api::Code,
 };
@@ -114,6 +114,8 @@ pub enum Error {
          off with `lantern cancel`"
     )]
     Unwanted(String),
+    #[error("{0}; nothing was signed")]
+    Unsealed(String),
     #[error(transparent)]
     Link(#[from] LinkError),
     #[error("the id {0:?} {1}; nothing was signed")]
@@ -157,10 +159,11 @@ pub enum Error {
     )]
     OpeningSigned(u16),
     #[error(
-        "since this payout began, the transfer with sequence {sequence} has paid the recipient of row {row} that very \
-         amount. Nothing new was signed"
+        "since this payout began, other transfers have paid the same recipient the same amount as {}. Nothing new \
+         was signed",
+        UnpaidRows::describe(.0)
     )]
-    PaidApart { row: usize, sequence: u64 },
+    PaidApart(Vec<UnpaidRows>),
     #[error(
         "the recipient's account is frozen: it signed two transfers for one slot, and may never be able to spend \
          this. Nothing was paid"
@@ -301,7 +304,7 @@ impl Error {
             Self::Pending(_) => "pending",
             Self::Contested(_) | Self::Stuck(..) => "contested",
             Self::Void(_) => "void",
-            Self::Unasked(_) | Self::Unwanted(_) => "unasked",
+            Self::Unasked(_) | Self::Unwanted(_) | Self::Unsealed(_) => "unasked",
             Self::Link(LinkError::ShopUnreachable(..)) => "unanswered",
             Self::Link(_) => "bad_link",
             Self::ReceiptExpired => "receipt_expired",
@@ -309,7 +312,7 @@ impl Error {
             Self::Unanswered(_) | Self::NoHistory(_) => "unanswered",
             Self::UnknownTransfers(_)
             | Self::MayBeHeld(_)
-            | Self::PaidApart { .. }
+            | Self::PaidApart(_)
             | Self::MayBeRetyped(_)
             | Self::LooksPaid { .. }
             | Self::Ambiguous { .. } => "unsure",

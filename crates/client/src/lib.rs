@@ -8,6 +8,7 @@ mod client;
 mod error;
 mod link;
 mod stake;
+mod unpaid;
 mod wallet;
 mod webhook;
 
@@ -21,6 +22,7 @@ pub use lantern_short as short;
 pub use lantern_wallet_rules::{Condition, Hold};
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;
+pub use unpaid::UnpaidRows;
 pub use wallet::{
     Cancellation, Draft, Fate, KeyFile, Listed, OfflineWallet, OutsideSigner, Payment, Phrase,
     Pruned, Received, Review, Sent, SignerError, Thaw, Wallet, payout_key, slip10,

@@ -169,6 +169,8 @@ export class Sender {
     const known = await this.#outbox.known();
     if (asking.shop && claim && isSame(claim.transfer, transfer))
       await this.#outbox.addShop(claim, asking.shop);
+    const isGivenUp = claim !== undefined && (await this.#view.isGivenUp(claim));
+    const isUnwanted = isGivenUp && !(await this.#outbox.isWithdrawn(sequence));
     const isOpposed =
       mustRead ||
       !claim ||
@@ -176,7 +178,7 @@ export class Sender {
       !isSame(claim.transfer, transfer) ||
       known.openingsAbove(laneOf(sequence)).length > 0 ||
       this.#view.closed.has(laneOf(sequence)) ||
-      (await this.#view.isGivenUp(claim));
+      isGivenUp;
     const direct = (client: Client) =>
       this.#whileWanted(client, claim!, asking, (client) => this.#push(client, transfer, {}));
     if (!isOpposed && this.#view.next === sequence) return direct(client);
@@ -190,8 +192,11 @@ export class Sender {
       return undefined;
     });
     const ways = isOpposed || hasRead ? [inOrder] : [direct(both), inOrder];
+    const ended = Promise.any(ways);
+    // If this very payment closed its invoice, a slow link has time for its receipt and little more.
+    const found = isUnwanted ? both.receipt(transfer).catch(() => ended) : ended;
     try {
-      return await Promise.any(ways);
+      return await Promise.race([ended, found]);
     } catch (all) {
       const { errors } = all as AggregateError;
       const telling = errors.find(

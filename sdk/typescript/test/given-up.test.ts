@@ -31,9 +31,11 @@ const OPEN = { state: "open", due: "450" };
 
 async function scene(t: TestContext) {
   const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
-  const world = { invoice: OPEN as unknown, hides: "nothing" };
+  const world = { invoice: OPEN as unknown, hides: "nothing", hidesReads: false };
   const url = await gateway(t, ledger, (answer, path) =>
-    answer === "pending" || path.endsWith(world.hides) ? "not_found" : answer,
+    answer === "pending" || path.endsWith(world.hides) || (world.hidesReads && path.includes("/reads"))
+      ? "not_found"
+      : answer,
   );
   const client = new Client(network, [url], { timeoutMs: 120_000 });
   const origin = await shop(t, key(0x51).address, () => world.invoice);
@@ -103,6 +105,15 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
       world.invoice = invoice;
       assert.deepEqual((await open().payLink(link)).inclusion.transfer, transfer);
     }
+  });
+
+  test("needs no read once it has itself closed its invoice (Z1662)", async (t) => {
+    const { world, outbox, link, open, lose, elsewhere } = await scene(t);
+    await lose();
+    elsewhere({});
+    await outbox.giveUp(0, "paid");
+    Object.assign(world, { invoice: { state: "paid", due: "0" }, hidesReads: true });
+    assert.deepEqual((await open().payLink(link)).inclusion.transfer, transfer);
   });
 
   test("is not sent by another call when its own was killed (F23)", async (t) => {

@@ -165,8 +165,8 @@ impl Wallet {
                 Some((CallOff::Settled, _)) => wallet.close_slot(transfer.sequence).await?,
                 Some((CallOff::Ask, _)) => {
                     return Err(held(format!(
-                        "{} was not sent, since its link has expired or its invoice is closed. Call it off with \
-                         `lantern cancel`",
+                        "{} is no longer being sent, since its link has expired or its invoice is closed. It can \
+                         still go through until you call it off with `lantern cancel`",
                         self.describe(&transfer)
                     )));
                 }

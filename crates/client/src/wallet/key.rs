@@ -205,11 +205,7 @@ impl Wallet {
         if !self.is_locked()
             && let Some(blank) = rows.get(self.count_genuine(rows).await?)
         {
-            return Err(held(format!(
-                "this key never signed {} so the folder may have been tampered with. Cancel that payment. Or, if you \
-                 left it waiting for an outside signer, repeat it with its id",
-                self.describe(&blank.transfer)
-            )));
+            return Err(held(self.why_unsealed(&blank.transfer)));
         }
         self.fill_signatures(rows).await
     }

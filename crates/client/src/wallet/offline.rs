@@ -4,12 +4,13 @@
 //! funds. The offline wallet trusts that machine for nothing. It checks the proof against the genesis, and it keeps
 //! the same outbox as any wallet, so it signs one transfer for a slot however many drafts name it.
 
+mod history;
 mod thaw;
 
 use super::{
     KeyFile,
     outbox::{Outbox, Tally, Transaction},
-    paid::{Unnamed, paid_as_link},
+    paid::paid_as_link,
     sign::afford,
 };
 use crate::{Client, Error, Payment, client::new_query};
@@ -19,7 +20,7 @@ use lantern_protocol::{
 };
 use lantern_wallet_rules::{Asked, Row, Till};
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 const PASSED: Error = Error::BadDraft("the draft is for a slot that this wallet has passed");
 
@@ -36,6 +37,9 @@ pub struct Draft {
     /// What calls for it, if it is an opening or a refund.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     thaw: Option<thaw::Grounds>,
+    /// The slots that were seen to pay the same. This needs no proof, since it can only make a wallet ask.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    alike: BTreeSet<u64>,
 }
 
 /// Only a read that names a lane shows the next slot of an account that has thawed.
@@ -97,13 +101,15 @@ impl Client {
             return Err(Error::SlotTaken(Box::new(signed)));
         }
 
-        let draft = Draft {
+        let mut draft = Draft {
             transfer: payment.transfer(sender, next),
             nonce,
             proof,
             thaw: None,
+            alike: BTreeSet::new(),
         };
         draft.check(self.network())?;
+        draft.alike = history::alike(self, &draft.transfer).await;
         Ok(draft)
     }
 }
@@ -284,7 +290,8 @@ impl OfflineWallet {
             }
             let may_be_order = draft.thaw.is_none() && transfer.reference != Reference::default();
             if may_be_order && !self.not_paid_before {
-                check_history(&books, transfer)?;
+                let debited = draft.proof.debited_before(&self.network, transfer.sequence);
+                history::check(&books, draft, debited.unwrap_or(counters.debited))?;
             }
             let mut ours = books.tally()?.unwrap_or_default();
             if draft.thaw.is_none() && ours.next >= transfer.lane().first() + Lane::LAST_COUNT {
@@ -309,22 +316,6 @@ impl OfflineWallet {
             Ok(())
         })
     }
-}
-
-/// Fails unless the folder knows every earlier transfer of the account, and none from elsewhere looks like `transfer`.
-fn check_history(books: &Transaction<'_>, transfer: Transfer) -> Result<(), Error> {
-    let earlier = Unnamed::new(books.unnamed(0..transfer.sequence)?, &(0..=u64::MAX));
-    let asked = Asked {
-        transfer,
-        key: None,
-        is_rest: false,
-    };
-    if books.unknown(0..transfer.sequence)? == 0 && earlier.closest(asked).is_none() {
-        return Ok(());
-    }
-    Err(Error::BadDraft(
-        "another copy of this wallet may have paid that reference. If you have checked, add --not-paid-before",
-    ))
 }
 
 /// Where a wallet stands in `lane`, if all that it has signed above is openings that can never be certified, since the

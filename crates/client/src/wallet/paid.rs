@@ -23,7 +23,7 @@ impl Payment {
     }
 
     /// The payment that `transfer` makes.
-    pub(super) fn of(transfer: &Transfer, key: Option<String>) -> Self {
+    pub fn of(transfer: &Transfer, key: Option<String>) -> Self {
         Self {
             recipient: transfer.recipient,
             amount: transfer.amount,

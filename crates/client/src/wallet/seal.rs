@@ -4,7 +4,7 @@
 //! signer appoint a key that lives only in its memory, and seals each row with that. The address alone checks a seal,
 //! so a signer's signatures may vary.
 
-use super::{Wallet, outbox::Transaction};
+use super::{Fate, Payment, Wallet, key::Key, outbox::Transaction, paid::lookup};
 use crate::{Error, Sent};
 use lantern_protocol::{
     Address, Network, SecretKey, Signable, Signature, SignedTransfer, Transfer, Verify as _,
@@ -62,7 +62,68 @@ pub(super) fn is_genuine(
     }))
 }
 
+/// The pending rows of `payments` that an earlier release left blank, with no seal.
+fn unsealed(books: &Transaction<'_>, payments: &[Payment]) -> Result<Vec<Transfer>, Error> {
+    let mut rows = Vec::new();
+    if books.next_named(0)?.is_some() {
+        for payment in payments {
+            if let Some(sent) = lookup(books, payment)?
+                && sent.fate == Fate::Pending
+                && sent.signed.is_blank()
+                && books.seal(&sent.signed.transfer)?.is_none()
+            {
+                rows.push(sent.signed.transfer);
+            }
+        }
+    }
+    Ok(rows)
+}
+
 impl Wallet {
+    /// Seals what an earlier release left of `payments`. To ask for a row again vouches for it.
+    pub(super) async fn seal_again(&self, payments: &[Payment]) -> Result<(), Error> {
+        let Some(key @ Key::Outside(..)) = self.key.as_deref() else {
+            return Ok(());
+        };
+        let (payments, network) = (payments.to_vec(), self.client.network().clone());
+        let rows = self
+            .transact(move |books| unsealed(&books, &payments))
+            .await?;
+        if !rows.is_empty()
+            && let Some(sealer) = key.sealer(|| self.client.time_left()).await?
+        {
+            self.transact(move |books| {
+                rows.iter()
+                    .try_for_each(|it| sealer.seal(&books, &network, it))
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a new payment would wait behind a row that may not be signed. Every slot before `settled` is settled.
+    pub(super) async fn check_sealed(&self, settled: u64) -> Result<(), Error> {
+        let slots = settled..self.opened_at;
+        if !slots.is_empty()
+            && !self.is_locked()
+            && let Some(first) = self
+                .transact(move |books| Ok(books.first_wanted(slots)?))
+                .await?
+            && self.count_genuine(&[first.signed]).await? == 0
+        {
+            return Err(Error::Unsealed(self.why_unsealed(&first.signed.transfer)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn why_unsealed(&self, transfer: &Transfer) -> String {
+        format!(
+            "{} has no seal from this key: an earlier release left it waiting for an outside signer, or the folder \
+             was tampered with. If it is yours, repeat it with its id. Or call it off with `lantern cancel`",
+            self.describe(transfer)
+        )
+    }
+
     /// As [`Self::pending`], up to the first that someone without the key may have written. Give no other row of the outbox
     /// to [`Self::fill_signatures`].
     pub async fn genuine_pending(&self, limit: usize) -> Result<Vec<Sent>, Error> {

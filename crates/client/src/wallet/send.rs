@@ -131,14 +131,23 @@ impl Wallet {
         payments: &[Payment],
         progress: impl FnMut(usize),
     ) -> Result<Vec<Sent>, Error> {
+        Ok(self.pay_and_count(payments, progress).await?.0)
+    }
+
+    /// As [`Self::pay_all`], and also says how many this call signed.
+    pub async fn pay_and_count(
+        &self,
+        payments: &[Payment],
+        progress: impl FnMut(usize),
+    ) -> Result<(Vec<Sent>, usize), Error> {
         let mut new = 0;
         let wallet = self.timed(payments.len());
         let paid = wallet.pay_runs(payments, progress, &mut new).await;
-        paid.map_err(|error| error.after_signing(new))
+        Ok((paid.map_err(|error| error.after_signing(new))?, new))
     }
 
     /// Whether any of `payments` is signed and pending.
-    async fn has_pending(&self, payments: &[Payment]) -> Result<bool, Error> {
+    pub(super) async fn has_pending(&self, payments: &[Payment]) -> Result<bool, Error> {
         let keys: Vec<_> = payments.iter().filter_map(|it| it.key.clone()).collect();
         self.transact(move |books| {
             if books.next_named(0)?.is_some() {
@@ -185,6 +194,13 @@ impl Wallet {
         let open = self.open_keys(payments).await?;
         let synced = self.vet(payments, self.opened_at).await?;
         let vetted = synced.as_ref().map(|synced| synced.tally);
+        let check_apart = || async {
+            match self.is_in_order {
+                true => self.check_paid_apart_from(self.word_ends(), payments).await,
+                false => Ok(()),
+            }
+        };
+        check_apart().await?;
         self.check_signable(payments, synced).await?;
         let tally = self.transact(|books| Ok(books.tally()?)).await?;
         let mut vetted = vetted.or(tally).unwrap_or_default().next;
@@ -201,7 +217,10 @@ impl Wallet {
             let passed_over: Vec<_> = passed_over.cloned().collect();
             let vet = || async {
                 let synced = self.vet_from(vetted, run, self.opened_at).await?;
-                self.vet(&passed_over, self.opened_at).await?;
+                if !passed_over.is_empty() {
+                    self.vet(&passed_over, self.opened_at).await?;
+                    check_apart().await?;
+                }
                 Ok(synced)
             };
             let (signed, count) = self.vet_and_sign(run, vet).await?;
@@ -521,8 +540,15 @@ impl Wallet {
 
     /// Sends `pending`, and records whatever is proved about it.
     pub(super) async fn send(&self, pending: &[SignedTransfer]) -> Result<(), Error> {
+        let slot = pending[0].transfer.slot();
+        let first = slot.sequence;
+        // A row that may not be signed needs no signature once its slot has settled.
+        if self.count_genuine(&pending[..1]).await? == 0
+            && self.client.is_settled(slot).await.map_err(unfinished)?
+        {
+            return self.close_slot(first).await;
+        }
         let pending = &self.ready_to_send(pending).await?[..];
-        let first = pending[0].transfer.sequence;
         let mut bundles = Vec::new();
         // Every slot before this is known to be settled.
         let mut settled = 0;

@@ -94,14 +94,14 @@ impl Wallet {
     ) -> Result<(Vec<SignedTransfer>, usize), Error> {
         let payments: Arc<[Payment]> = payments.into();
         let shared = payments.clone();
-        let (new, blank) = self
-            .transact(move |books| Ok((unsigned(&books, &shared)?, unsealed(&books, &shared)?)))
+        let new = self
+            .transact(move |books| unsigned(&books, &shared))
             .await?;
 
         let checked = synced.as_ref().map(|synced| synced.settled);
         let credited = self.prepare_to_sign(&new, synced).await?;
 
-        let sealer = match self.key.as_ref().filter(|_| new.len() + blank.len() > 0) {
+        let sealer = match self.key.as_ref().filter(|_| !new.is_empty()) {
             Some(key) => key.sealer(|| self.client.time_left()).await?,
             None => None,
         };
@@ -139,17 +139,11 @@ impl Wallet {
                 }
             }
 
-            let seal = |transfer: &Transfer| {
-                sealer
-                    .iter()
-                    .try_for_each(|it| it.seal(&books, &network, transfer))
-            };
-            blank.iter().try_for_each(seal)?;
             let mut sign = |payment: &Payment| {
                 let key = key.as_ref().ok_or(Error::Locked)?;
                 let signed = key.to_store(&network, payment.transfer(asker.sender, tally.next));
                 books.insert(payment.key.as_deref(), &signed)?;
-                seal(&signed.transfer)?;
+                (sealer.iter()).try_for_each(|it| it.seal(&books, &network, &signed.transfer))?;
                 (till.iter())
                     .try_for_each(|till| till.store(&books, &network, tally.next, ends))?;
                 tally = Tally {
@@ -269,23 +263,6 @@ impl Payment {
             reference: self.reference,
         }
     }
-}
-
-/// The pending rows of `payments` that an earlier release left blank, with no seal. To ask for one again vouches for it.
-fn unsealed(books: &Transaction<'_>, payments: &[Payment]) -> Result<Vec<Transfer>, Error> {
-    let mut rows = Vec::new();
-    if books.next_named(0)?.is_some() {
-        for payment in payments {
-            if let Some(sent) = lookup(books, payment)?
-                && sent.fate == Fate::Pending
-                && sent.signed.is_blank()
-                && books.seal(&sent.signed.transfer)?.is_none()
-            {
-                rows.push(sent.signed.transfer);
-            }
-        }
-    }
-    Ok(rows)
 }
 
 /// Fails if the wallet is leaving the lane of these slots, or knows of a transfer in one of them.

@@ -9,7 +9,7 @@ use super::{
     paid::{Unnamed, lookup, unsigned},
     spelling::{Search, folded, is_blank, search},
 };
-use crate::Error;
+use crate::{Error, UnpaidRows};
 use lantern_protocol::Reference;
 use lantern_wallet_rules::{Asked, Likeness, calls_off, stamp};
 use std::collections::{HashMap, HashSet};
@@ -92,37 +92,50 @@ impl Wallet {
     /// Fails if one of a payout's `rows` is unsigned, and its recipient has been paid its amount some other way since the
     /// payout began: as when it was cancelled or beaten, and was paid under a new id. Call it after a [review](Self::review).
     pub async fn check_paid_apart(&self, rows: &[Payment]) -> Result<(), Error> {
+        self.check_paid_apart_from(0, rows).await
+    }
+
+    /// The same, for the slots from `first` on.
+    pub(super) async fn check_paid_apart_from(
+        &self,
+        first: u64,
+        rows: &[Payment],
+    ) -> Result<(), Error> {
         let rows = rows.to_vec();
         self.transact(move |books| {
-            let (mut slots, mut unpaid) = (HashSet::new(), HashMap::new());
+            let (mut slots, mut unpaid) = (HashSet::new(), HashMap::<_, UnpaidRows>::new());
             let freed = books.freed()?;
             for (payment, row) in rows.iter().zip(1..) {
-                match lookup(&books, payment)? {
-                    Some(sent) => slots.extend([sent.signed.transfer.sequence]),
-                    None => {
-                        slots.extend(payment.key.as_ref().and_then(|key| freed.get(key).copied()));
+                match (lookup(&books, payment)?, &payment.key) {
+                    (Some(sent), _) => slots.extend([sent.signed.transfer.sequence]),
+                    (None, Some(key)) => {
+                        slots.extend(freed.get(key));
                         unpaid
                             .entry((payment.recipient, payment.amount))
-                            .or_insert(row);
+                            .or_default()
+                            .rows
+                            .push(row);
                     }
+                    (None, None) => {}
                 }
             }
             let Some(&began) = slots.iter().min().filter(|_| !unpaid.is_empty()) else {
                 return Ok(());
             };
-            for it in books
-                .live_from(began)?
-                .iter()
-                .filter(|it| !slots.contains(&it.sequence))
-            {
-                if let Some(&row) = unpaid.get(&(it.recipient, it.amount)) {
-                    return Err(Error::PaidApart {
-                        row,
-                        sequence: it.sequence,
-                    });
+            for it in books.live_from(began)? {
+                if it.sequence >= first
+                    && !slots.contains(&it.sequence)
+                    && let Some(rows) = unpaid.get_mut(&(it.recipient, it.amount))
+                {
+                    rows.sequences.push(it.sequence);
                 }
             }
-            Ok(())
+            if unpaid.values().all(|it| it.sequences.is_empty()) {
+                return Ok(());
+            }
+            let mut unpaid = Vec::from_iter(unpaid.into_values());
+            unpaid.sort_by_key(|it| it.rows[0]);
+            Err(Error::PaidApart(unpaid))
         })
         .await
     }

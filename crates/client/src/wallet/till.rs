@@ -249,10 +249,15 @@ impl Wallet {
     pub(super) async fn send_till(&self, signed: SignedTransfer, till: Till) -> Result<(), Error> {
         let transfer = signed.transfer;
         let why = match self.sending(transfer.sequence, till) {
-            Some(Sending::CallOff) => return self.call_off(transfer).await.map_err(unfinished),
+            Some(Sending::CallOff) => {
+                // If this very payment closed its invoice, a slow link has time for its receipt and little more.
+                return tokio::select! {
+                    Ok(Some(_)) = self.fetch_receipt(transfer.sequence), if !till.is_cancelled() => Ok(()),
+                    ended = self.call_off(transfer) => ended.map_err(unfinished),
+                };
+            }
             Some(Sending::Send) => match self.send_while_wanted(signed, till.expires).await {
                 Ok(()) => return Ok(()),
-                // This very payment may have closed it, which the rules for a call-off find.
                 Err(Error::Link(LinkError::InvoiceClosed(_) | LinkError::LessDue(_))) => {
                     return self
                         .transact(move |books| Ok(books.close_till(transfer.sequence)?))

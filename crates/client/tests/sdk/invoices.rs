@@ -149,3 +149,22 @@ async fn an_answer_that_leaves_the_invoice_out_is_no_answer() {
     let answer = check(true, json!("left out")).await;
     assert!(matches!(answer, Err(LinkError::ShopUnreachable(..))));
 }
+
+/// Bug Z1662.
+#[tokio::test]
+async fn a_payment_that_closes_its_invoice_before_its_answer_comes_needs_no_more_reads() {
+    let (scene, (shop, said)) = (Scene::new(), watch::channel(invoice("open", "100")));
+    let wallet = scene.open(&[Sits]).await;
+    let wallet = wallet.for_link(&signed_link(true, said).await);
+    let settle = async {
+        scene.fake.after_a_transfer().await;
+        let mut ledger = scene.fake.ledger();
+        let sent = ledger.seen[0];
+        ledger.settled.insert(sent.slot(), sent);
+        ledger.reads_left = Some(0);
+        shop.send_replace(invoice("paid", "0"));
+        sent
+    };
+    let (receipt, sent) = tokio::join!(wallet.pay(order(100)), settle);
+    assert_eq!(*receipt.unwrap().transfer(), sent);
+}

@@ -91,3 +91,16 @@ async fn an_outbox_of_version_8_learns_the_links_that_were_paid_under_ids() {
     assert_eq!(refused.code(), "unsure");
     wallet.check_links(&[bill(21, None)]).await.unwrap();
 }
+
+/// Bug Z1660. A `cancel` that came too late left these terms on any row.
+#[tokio::test]
+async fn an_upgrade_does_not_take_a_late_cancel_for_a_link() {
+    let (folder, fake) = (copy_of("tests/outbox-8"), Fake::new());
+    let outbox = format!("outbox-{}.sqlite", fake.network.id());
+    let outbox = rusqlite::Connection::open(folder.path().join(outbox)).unwrap();
+    let cancel = "REPLACE INTO tills SELECT sequence, 0, 0 FROM sent WHERE fate = 'confirmed'";
+    outbox.execute(cancel, []).unwrap();
+    let wallet = Wallet::open(folder.path(), fake.client(&[Honest]).await).unwrap();
+    wallet.check_links(&[bill(20, None)]).await.unwrap();
+    wallet.check_links(&[bill(10, None)]).await.unwrap_err();
+}

@@ -374,3 +374,73 @@ async fn an_id_is_not_called_void_if_another_copy_has_paid_it_in_the_new_lane() 
         assert_eq!(*wallet.pay(rent).await.unwrap(), *paid);
     }
 }
+
+/// Signs the order of 100 offline, in a folder that has signed `amount` for slot 0. A link may take that slot.
+async fn sign_after(amount: u64, is_beaten: bool, is_shown: bool) -> Result<SignedTransfer, Error> {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let first = wallet.sign(&[payment(amount, "tea")]).await.unwrap();
+    match is_beaten {
+        true => scene.restore().await.0.pay(order(100)).await.unwrap(),
+        false => wallet.client().pay(&first[0]).await.unwrap(),
+    };
+    scene.fake.ledger().pruned = !is_shown;
+    sign_offline(&scene, &wallet).await
+}
+
+/// Bug Z1658.
+#[tokio::test]
+async fn an_offline_folder_signs_no_reference_once_another_copy_has_taken_its_slot() {
+    for (amount, is_shown) in [(20, false), (100, true)] {
+        sign_after(amount, false, is_shown).await.unwrap();
+        let signed = sign_after(amount, true, is_shown).await;
+        assert!(matches!(signed, Err(Error::BadDraft(_))), "{amount}");
+    }
+}
+
+/// Bugs Z1655 and Z1656.
+#[tokio::test]
+async fn a_list_whose_rows_turn_out_void_names_each_that_was_paid_apart() {
+    let scene = Scene::thawing();
+    let wallet = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+    let wallet = wallet.in_order();
+    let named = |amount, id| payment(amount, id).stamped(wallet.address());
+    let rows = [named(20, "1"), named(30, "2"), named(40, "3")];
+    wallet.sign(&rows).await.unwrap();
+    let (other, _folder) = scene.restore().await;
+    let lost = Thaw {
+        after_lost_device: true,
+        again: false,
+    };
+    other.thaw(lost).await.unwrap();
+    other.pay(named(20, "a gift")).await.unwrap();
+    other.pay(named(30, "by hand")).await.unwrap();
+
+    let refused = wallet.pay_all(&rows, drop).await.unwrap_err().to_string();
+    for words in ["row 1 (", "row 2 (", "match nothing: 3."] {
+        assert!(refused.contains(words), "{refused}");
+    }
+    assert_eq!([20, 30, 40].map(|it| times_paid(&scene, it)), [1, 1, 0]);
+    wallet.not_paid_before().pay_all(&rows, drop).await.unwrap();
+    assert_eq!([20, 30, 40].map(|it| times_paid(&scene, it)), [2, 2, 1]);
+}
+
+/// What is left of bug Z1658.
+#[tokio::test]
+#[should_panic(expected = "it signed the order again")]
+async fn an_offline_folder_notices_a_winner_of_the_same_amount_that_nobody_shows() {
+    sign_after(100, true, false)
+        .await
+        .expect_err("it signed the order again");
+}
+
+#[tokio::test]
+async fn an_offline_folder_signs_its_own_reference_again() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    for _ in 0..2 {
+        let signed = sign_offline(&scene, &wallet).await.unwrap();
+        wallet.client().pay(&signed).await.unwrap();
+    }
+    assert_eq!(times_paid(&scene, 100), 2);
+}

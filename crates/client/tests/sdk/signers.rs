@@ -198,8 +198,7 @@ async fn a_signer_is_not_asked_for_a_row_that_was_changed_in_the_outbox() {
     wallet.pay(payment(100, "tea")).await.unwrap_err();
     let mut row = wallet.pending(1).await.unwrap()[0].signed;
     row.transfer.amount = 500;
-    let outbox = format!("outbox-{}.sqlite", scene.fake.network.id());
-    let outbox = rusqlite::Connection::open(wallet.folder().join(outbox)).unwrap();
+    let outbox = outbox(&wallet);
     (outbox.execute(
         "UPDATE sent SET signed = ?",
         [lantern_protocol::encode(&row)],
@@ -229,4 +228,55 @@ async fn a_signer_that_hangs_once_is_asked_again() {
     let hurried = || wallet.since(tokio::time::Instant::now() - spent, 1);
     hurried().fill_signatures(&rows).await.unwrap_err();
     (hurried().fill_signatures(&rows).await).expect("it signs nothing more");
+}
+
+/// A folder in which a release that sealed nothing has left the payment `tea` pending.
+async fn upgraded(scene: &Scene, is_paid: bool) -> Wallet {
+    let old = open(scene, &Asked::default(), None).await;
+    let signed = old.sign(&[payment(100, "tea")]).await.unwrap();
+    if is_paid {
+        old.client().pay(&signed[0]).await.unwrap();
+    }
+    outbox(&old).execute("DELETE FROM seals", []).unwrap();
+    open(scene, &Asked::default(), None).await
+}
+
+fn outbox(wallet: &Wallet) -> rusqlite::Connection {
+    let name = format!("outbox-{}.sqlite", wallet.client().network().id());
+    rusqlite::Connection::open(wallet.folder().join(name)).unwrap()
+}
+
+/// Bug Z1659.
+#[tokio::test]
+async fn a_list_that_an_earlier_release_left_part_way_is_resumed() {
+    for reviews in [false, true] {
+        let scene = Scene::new();
+        let wallet = upgraded(&scene, false).await;
+        let rows = [payment(100, "tea"), payment(200, "rent")];
+        if reviews {
+            assert_eq!(wallet.review(&rows).await.unwrap().unsigned, 1);
+        }
+        wallet.pay_all(&rows, drop).await.unwrap();
+        assert_eq!(scene.fake.ledger().settled.len(), 2);
+    }
+}
+
+/// Bug Z1661.
+#[tokio::test]
+async fn a_row_with_no_seal_stops_new_payments_only_until_its_slot_is_decided() {
+    for is_paid in [true, false] {
+        let scene = Scene::new();
+        let wallet = upgraded(&scene, is_paid).await;
+        let mut next = payment(200, "");
+        next.key = None;
+        if !is_paid {
+            let refused = wallet.pay(next.clone()).await.unwrap_err();
+            assert_eq!(refused.code(), "unasked");
+            assert_eq!(wallet.pending(9).await.unwrap().len(), 1);
+            wallet.cancel(0).await.unwrap();
+        }
+        assert_eq!(wallet.pay(next).await.unwrap().transfer().sequence, 1);
+        let outcome = wallet.cancel(0).await.unwrap();
+        assert_eq!(matches!(outcome, Cancellation::Paid(_)), is_paid);
+    }
 }

@@ -134,6 +134,7 @@ impl Client {
                 }
             };
             return Ok(Some(Draft {
+                alike: Default::default(),
                 transfer,
                 nonce: query.nonce,
                 proof: Proof::Lanes(proof),
@@ -162,6 +163,7 @@ impl Client {
             if let Closed::Refund(transfer) = rules.closed(&row, &known) {
                 let query = new_query(transfer.lane());
                 let draft = Draft {
+                    alike: Default::default(),
                     transfer,
                     nonce: query.nonce,
                     proof: Proof::Lanes(self.prove_lane(query).await?.1),

@@ -13,10 +13,11 @@ pub const ORDERS: &str = "
     INSERT OR IGNORE INTO orders SELECT winner_key, winner_key FROM sent WHERE winner_key GLOB 'link/*';";
 
 impl Transaction<'_> {
-    /// Lists the links that version 7 paid under ids. Only a till shows that such a row was a link's.
+    /// Lists the links that version 7 paid under ids. Only a till shows that such a row was a link's, unless
+    /// it is [that of `cancel`](lantern_wallet_rules::Till::CANCELLED), which any row may have.
     pub(super) fn note_old_links(&self) -> Result<()> {
         let clause =
-            "WHERE key NOTNULL AND sequence IN (SELECT sequence FROM tills WHERE sequence >= ?)";
+            "WHERE key NOTNULL AND sequence IN (SELECT sequence FROM tills WHERE expires IS NOT ?)";
         for it in self
             .select(clause, 0)?
             .iter()
