@@ -7,9 +7,9 @@ use crate::{
     waiting::wait,
 };
 use lantern_client::{self as client, Error, Fate, KeyFile, Payment, PaymentLink, Phrase, Thaw};
-use lantern_protocol::MAX_RUN;
+use lantern_protocol::{Address, MAX_RUN};
 use pyo3::prelude::*;
-use std::{path::PathBuf, slice};
+use std::{collections::BTreeSet, path::PathBuf, slice};
 use tokio::time::Instant;
 
 #[pyfunction]
@@ -165,7 +165,13 @@ impl Wallet {
         } else {
             &self.0
         };
-        let sent = self.paying(py, &payments, wallet.pay_all(&payments, |_| ()))?;
+        let wallet = wallet.since(Instant::now(), payments.len());
+        let work = async {
+            let recipients = self.to_check(&payments).await?;
+            wallet.client().check_none_frozen(&recipients).await?;
+            wallet.pay_all(&payments, |_| ()).await
+        };
+        let sent = self.paying(py, &payments, work)?;
 
         let beaten = sent.iter().filter(|it| it.fate == Fate::Beaten).count();
         if beaten > 0 {
@@ -248,14 +254,31 @@ impl Wallet {
     fn pay_one(&self, py: Python<'_>, payment: Payment) -> PyResult<Receipt> {
         let wallet = &self.0;
         let work = async {
-            let key = payment.key.as_deref().unwrap_or_default();
-            if self.1 && !wallet.client().network().thaws() && wallet.find(key).await?.is_none() {
-                wallet.client().check_not_frozen(payment.recipient).await?;
+            for recipient in self.to_check(slice::from_ref(&payment)).await? {
+                wallet.client().check_not_frozen(recipient).await?;
             }
             wallet.pay(payment.clone()).await
         };
         self.paying(py, slice::from_ref(&payment), work)
             .map(Receipt::from)
+    }
+
+    /// The recipients that must be shown not to be frozen. A repeat has none.
+    async fn to_check(&self, payments: &[Payment]) -> Result<Vec<Address>, Error> {
+        let mut recipients = BTreeSet::new();
+        if self.1 && !self.0.client().network().thaws() {
+            for Payment { recipient, key, .. } in payments {
+                if self
+                    .0
+                    .find(key.as_deref().unwrap_or_default())
+                    .await?
+                    .is_none()
+                {
+                    recipients.insert(*recipient);
+                }
+            }
+        }
+        Ok(recipients.into_iter().collect())
     }
 
     /// Waits for `work`. If it fails, the outbox says whether any of `payments` is signed.

@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import re
+import shutil
 import subprocess
 import time
 from collections import defaultdict
@@ -34,10 +35,15 @@ def running(*arguments, cwd=None):
             process.kill()
 
 
-@pytest.fixture(scope="session")
-def localnet(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("net") / "localnet"
+@contextmanager
+def new_localnet(folder, *, thaws):
     lantern("localnet", "--dir", folder, "--port", "0", "--prepare")
+    if not thaws:
+        for file in folder.rglob("genesis.json"):
+            file.write_text(json.dumps(json.loads(file.read_text()) | {"epoch": 0}))
+        for config in list(folder.rglob("validator.toml")):
+            shutil.rmtree(config.parent / "store")
+            lantern("init", "--config", config)
     moved = defaultdict(new_address)
     for file in folder.rglob("*.toml"):
         file.write_text(re.sub(r"127\.0\.0\.1:\d+", lambda found: moved[found[0]], file.read_text()))
@@ -45,6 +51,12 @@ def localnet(tmp_path_factory):
         for kind in ("validator", "gateway"):
             for config in folder.rglob(f"{kind}.toml"):
                 servers.enter_context(running(kind, "--config", config))
+        yield folder
+
+
+@pytest.fixture(scope="session")
+def localnet(tmp_path_factory):
+    with new_localnet(tmp_path_factory.mktemp("net") / "localnet", thaws=True) as folder:
         yield folder
 
 

@@ -13,9 +13,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-from conftest import new_address
+from conftest import new_address, new_localnet
 
-from lantern_pay import Client, Payment, Wallet, address_of, create_wallet, errors, generate_phrase
+from lantern_pay import Client, Network, Payment, Wallet, address_of, create_wallet, errors, generate_phrase
 
 
 @contextmanager
@@ -30,16 +30,24 @@ def shop():
     return address_of(generate_phrase())
 
 
-@contextmanager
 def gateway_that_loses_transfers(localnet, on_transfer):
+    def loses(path, _):
+        if is_transfer := path.startswith(("/v1/transfers", "/v1/stream")):
+            on_transfer()
+        return is_transfer
+
+    return lossy_gateway(localnet, loses)
+
+
+@contextmanager
+def lossy_gateway(localnet, loses):
     """It runs in this process, so it can answer only while the caller has let go of the GIL."""
     real = tomllib.loads((localnet / "network/peers.toml").read_text())["gateways"][0].removeprefix("http://")
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if self.path.startswith(("/v1/transfers", "/v1/stream")):
-                on_transfer()
+            if loses(self.path, body):
                 return self.send_error(503)
             with closing(HTTPConnection(real)) as connection:
                 connection.request(self.command, self.path, body, dict(self.headers))
@@ -278,3 +286,27 @@ def test_results_can_be_pickled(wallet, client, shop):
     receipt = wallet.pay(shop, 100, id="tea")
     for value in (receipt, receipt.transfer, client.balance(shop), wallet.find("tea"), wallet.cancel("tea")):
         assert pickle.loads(pickle.dumps(value)) == value
+
+
+def test_where_no_account_can_thaw_a_recipient_must_be_shown_not_to_be_frozen(tmp_path, shop):
+    with (
+        new_localnet(tmp_path / "old", thaws=False) as folder,
+        lossy_gateway(folder, lambda path, body: path.startswith("/v1/reads") and shop.encode() in body) as url,
+    ):
+        network = Network(folder / "network")
+        client = Client(network, timeout=120)
+        sound, blind, hurried = (
+            Wallet(folder / "wallets/faucet", it)
+            for it in (client, Client(network, [url], timeout=120), Client(network, [url], timeout=3))
+        )
+        ways = {
+            "one": lambda wallet, name: wallet.pay(shop, 100, id=name),
+            "list": lambda wallet, name: wallet.pay_all([Payment(id=name, recipient=shop, amount=100)]),
+        }
+        for name, pay in ways.items():
+            pay(sound, f"checked {name}")
+            pay(blind, f"checked {name}")
+            with fails(errors.Unanswered, signed=False):
+                pay(hurried, name)
+            pay(blind.even_if_frozen(), name)
+        assert client.balance(shop).amount == 400

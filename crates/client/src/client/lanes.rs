@@ -216,6 +216,18 @@ impl Client {
         }
     }
 
+    /// As [`Self::check_not_frozen`], for many. Only one whose read is undecided takes a read of its own.
+    pub async fn check_none_frozen(&self, recipients: &[Address]) -> Result<(), Error> {
+        if !self.network.thaws() && !recipients.is_empty() {
+            for (recipient, read) in recipients.iter().zip(self.read_many(recipients).await?) {
+                if read.counters.undecided {
+                    self.check_not_frozen(*recipient).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// The proof that `account` cannot send: it signed twice for a slot that a quorum read shows open, in its highest lane.
     ///
     /// Either answer is a quorum's, so no gateway can hide a freeze. It takes one read, and a second only if that is undecided.
