@@ -1,6 +1,6 @@
 # U44: a signer that hangs stops a wallet until its restart
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Partly fixed.**
 
 **Found by** a model, which read what the documents of `619b9194` admitted.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `OutsideSigner::sign` takes `&mut self`, so no second call can begin.
 
-**Test.** `a_signer_that_hangs_once_is_asked_again`, in `crates/client/tests/sdk/signers.rs`, is expected to fail.
+**Fix.** A signer may give a spare, which takes over once the first has been busy for all of a later call's time. The one for PKCS #11 does, with a new session. They share the PIN, so one refusal drops it for all. Making `sign` take `&self` would break every signer that users have written.
 
-**What is left.** No fix was tried. The wallet would need a way to make another signer. The merchant service also does not start while its HSM is down.
+**Cost.** Two calls time out first. Each call that hangs keeps its thread and its session.
+
+**Test.** `a_spare_takes_over_from_a_signer_that_hangs`, in `crates/client/tests/sdk/signers.rs`. No real HSM was made to hang.
+
+**What is left.** A signer with no spare still needs a restart: `a_signer_that_hangs_once_is_asked_again` is expected to fail. The merchant service also does not start while its HSM is down.

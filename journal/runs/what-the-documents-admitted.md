@@ -82,7 +82,7 @@ A model read the documents and this journal, and listed each way to fail that th
 | U41 | Later payouts in a lane wait until an operator writes off. An invoice stays held until it is cancelled. | A long outage with no indexer. Or the payer signed twice. |
 | J8 (rest), U42 | Questions about frozen accounts time out. Others' transfers wait up to 30 s in an attacker's part of the queue. 3,000 connections of empty frames make payments take 450 ms. | Fresh addresses. Submitting another's transfers first. |
 | U43 | A first gateway that seems well costs each payment 5 s, two cost 15 s, and three 35 s. The brief asks for 1 s. | A hostile gateway in the list. |
-| U44 | A Rust wallet signs nothing until it is restarted. The merchant service does not start while its HSM is down, and its unit's restarts can lock the token with a wrong PIN. | An outside signer that never returns. |
+| U44 | A Rust wallet signs nothing until it is restarted. The merchant service does not start while its HSM is down, and its unit's restarts can lock the token with a wrong PIN. | An outside signer that never returns, and gives no spare. |
 | I13 (rest) | `lantern audit` can be kept waiting. | No checkpoint that is surely held can be fetched. |
 | K8, X4, X5, L4, L5, V6 (rests) | Liars can still delay a plea by four turns, cut a download short, waste a turn, or hold a fetch for 2 s. A fast clock delays a recovery by a minute. | See each page. |
 | Z470 | Checkpoints are put off. | An unpadded stock, with the gate. |

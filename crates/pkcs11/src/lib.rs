@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::{Mutex, PoisonError},
+    sync::{Arc, Mutex, PoisonError},
 };
 
 /// The DER of 1.3.101.112, which names the curve.
@@ -155,8 +155,8 @@ fn unless_done(outcome: Result<(), ModuleError>, done: RvError) -> Result<(), Mo
 /// One key in an HSM. After a failure it logs in again.
 pub struct Hsm {
     place: Place,
-    /// Dropped once it is refused, since a few more tries would lock the token.
-    pin: Option<AuthPin>,
+    /// Dropped once it is refused, since a few more tries would lock the token. Spares share it.
+    pin: Arc<Mutex<Option<AuthPin>>>,
     address: Address,
     open: Option<(Session, ObjectHandle)>,
 }
@@ -184,14 +184,16 @@ impl Hsm {
         Ok(Self {
             address,
             place,
-            pin: Some(pin),
+            pin: Mutex::new(Some(pin)).into(),
             open: Some((session, private)),
         })
     }
 
     fn reopen(&mut self) -> Result<(Session, ObjectHandle), Error> {
-        let session = self.place.log_in(self.pin.as_ref().ok_or(Error::Pin)?);
-        self.pin.take_if(|_| matches!(session, Err(Error::Pin)));
+        let shared = || self.pin.lock().unwrap_or_else(PoisonError::into_inner);
+        let pin = shared().clone().ok_or(Error::Pin)?;
+        let session = self.place.log_in(&pin);
+        shared().take_if(|_| matches!(session, Err(Error::Pin)));
         let session = session?;
         let key = self.place.find(&session, ObjectClass::PRIVATE_KEY)?;
         Ok((session, key))
@@ -208,5 +210,14 @@ impl OutsideSigner for Hsm {
         let signature = sign(&session, key, bytes)?;
         self.open = Some((session, key));
         Ok(signature[..].try_into()?)
+    }
+
+    fn spare(&self) -> Option<Box<dyn OutsideSigner>> {
+        Some(Box::new(Self {
+            place: self.place.clone(),
+            pin: self.pin.clone(),
+            address: self.address,
+            open: None,
+        }))
     }
 }

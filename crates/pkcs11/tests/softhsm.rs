@@ -6,6 +6,7 @@ use cryptoki::{
     session::UserType,
     types::AuthPin,
 };
+use lantern_client::OutsideSigner as _;
 use lantern_pkcs11::{Error, Hsm, Place};
 
 const MODULE: &str = "/usr/lib/softhsm/libsofthsm2.so";
@@ -21,7 +22,10 @@ fn halves_in_an_hsm_that_are_no_pair_have_no_address() {
     };
     place("hot").generate(PIN).unwrap();
     place("other").generate(PIN).unwrap();
-    assert!(Hsm::open(place("hot"), PIN).is_ok());
+    let mut first = Hsm::open(place("hot"), PIN).unwrap();
+    let spare = first.spare().unwrap().sign(b"tea").unwrap();
+    assert_eq!(first.sign(b"tea").unwrap(), spare);
+    drop(first);
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
     assert!(maps.contains("libsofthsm2"), "the library was unloaded");
 

@@ -34,11 +34,16 @@ pub trait OutsideSigner: Send + 'static {
 
     /// Signs `bytes` with plain Ed25519. It is called on a thread of its own, one call at a time, and may block.
     fn sign(&mut self, bytes: &[u8]) -> Result<[u8; 64], SignerError>;
+
+    /// Another signer for the same key, which takes over if a call to this one hangs. Making it must not block.
+    fn spare(&self) -> Option<Box<dyn OutsideSigner>> {
+        None
+    }
 }
 
 pub(super) enum Key {
     AtHand(Box<SecretKey>),
-    Outside(Arc<Mutex<Outside>>, OnceCell<Arc<Sealer>>),
+    Outside(Mutex<Signers>, OnceCell<Arc<Sealer>>),
 }
 
 impl From<SecretKey> for Key {
@@ -86,12 +91,17 @@ impl Key {
         all: Vec<Signable>,
         wait: impl Fn() -> Duration,
     ) -> Result<Vec<Signature>, SignerError> {
-        let outside = match self {
+        let signers = match self {
             Self::AtHand(key) => return Ok(all.iter().map(|it| it.sign(key)).collect()),
-            Self::Outside(outside, _) => outside.clone(),
+            Self::Outside(signers, _) => signers,
         };
         let late = |_| "it has not answered in time";
-        let mut outside = timeout(wait(), outside.lock_owned()).await.map_err(late)?;
+        let current = signers.lock().await.current.clone();
+        let turn = timeout(wait(), current.clone().lock_owned()).await;
+        if turn.is_err() {
+            signers.lock().await.replace(&current);
+        }
+        let mut outside = turn.map_err(late)?;
 
         let (count, (answer, mut answers)) = (all.len(), mpsc::unbounded_channel());
         // A runtime would wait for one of its own threads before it let the process end.
@@ -115,7 +125,37 @@ impl Key {
     }
 }
 
-pub(super) struct Outside {
+pub(super) struct Signers {
+    address: Address,
+    current: Arc<Mutex<Outside>>,
+    spare: Option<Box<dyn OutsideSigner>>,
+}
+
+impl Signers {
+    fn new(signer: Box<dyn OutsideSigner>, address: Address) -> Self {
+        let (spare, made) = (signer.spare(), HashMap::new());
+        let current = Mutex::new(Outside {
+            signer,
+            address,
+            made,
+        })
+        .into();
+        Self {
+            address,
+            current,
+            spare,
+        }
+    }
+
+    /// Gives up a signer that was `busy` for all of a later call's time.
+    fn replace(&mut self, busy: &Arc<Mutex<Outside>>) {
+        if let Some(spare) = self.spare.take_if(|_| Arc::ptr_eq(busy, &self.current)) {
+            *self = Self::new(spare, self.address);
+        }
+    }
+}
+
+struct Outside {
     signer: Box<dyn OutsideSigner>,
     address: Address,
     /// Its latest signatures, late ones too. So each try at a run gets further, and nobody is prompted twice.
@@ -153,13 +193,9 @@ impl Wallet {
             let why = format!("it has the key of another account, {address}");
             return Err(Error::Signer(why.into()));
         }
-        let outside = Outside {
-            signer: Box::new(signer),
-            address,
-            made: HashMap::new(),
-        };
+        let signers = Signers::new(Box::new(signer), address);
         Ok(Self {
-            key: Some(Key::Outside(Mutex::new(outside).into(), OnceCell::new()).into()),
+            key: Some(Key::Outside(signers.into(), OnceCell::new()).into()),
             ..self
         })
     }
@@ -237,7 +273,8 @@ impl Wallet {
         for _ in 0..2 {
             let signing = key.sign(vec![signable.clone()], || self.client.time_left());
             signatures.extend(signing.await.map_err(Error::Signer)?);
-            if let Key::Outside(outside, _) = &**key {
+            if let Key::Outside(signers, _) = &**key {
+                let outside = signers.lock().await.current.clone();
                 outside.lock().await.made.remove(&signable);
             }
         }

@@ -15,13 +15,14 @@ enum Fault {
     Fails,
     Lies,
     Waits(mpsc::Receiver<()>),
+    WaitsWithSpare(mpsc::Receiver<()>),
 }
 
 /// The sequence and the amount of all that a signer was asked to sign.
 type Asked = Arc<Mutex<Vec<(u64, u64)>>>;
 
 struct Device {
-    key: SecretKey,
+    key: Arc<SecretKey>,
     once: Option<Fault>,
     asked: Asked,
 }
@@ -40,15 +41,25 @@ impl OutsideSigner for Device {
         match self.once.take_if(|_| domain == b"lantern/transfer") {
             Some(Fault::Fails) => return Err("unplugged".into()),
             Some(Fault::Lies) => return Ok(self.key.sign("other", message).0),
-            Some(Fault::Waits(release)) => _ = release.recv(),
+            Some(Fault::Waits(release) | Fault::WaitsWithSpare(release)) => _ = release.recv(),
             None => {}
         }
         Ok(self.key.sign(str::from_utf8(domain)?, message).0)
     }
+
+    fn spare(&self) -> Option<Box<dyn OutsideSigner>> {
+        let (key, once, asked) = (self.key.clone(), None, self.asked.clone());
+        matches!(self.once, Some(Fault::WaitsWithSpare(_)))
+            .then(|| Box::new(Self { key, once, asked }) as _)
+    }
 }
 
-fn key(scene: &Scene) -> SecretKey {
-    KeyFile::load(scene.folder.path()).unwrap().key("").unwrap()
+fn key(scene: &Scene) -> Arc<SecretKey> {
+    KeyFile::load(scene.folder.path())
+        .unwrap()
+        .key("")
+        .unwrap()
+        .into()
 }
 
 /// Opens a folder that has only the address of the scene's key.
@@ -133,7 +144,7 @@ async fn a_key_gives_the_same_secret_from_outside_and_another_key_is_refused() {
         outside.secret_for("salt").await.unwrap()
     );
 
-    let (key, once) = (crate::fake::key(77), None);
+    let (key, once) = (crate::fake::key(77).into(), None);
     assert!(matches!(
         outside.with_signer(Device { key, once, asked }),
         Err(Error::Signer(_))
@@ -219,15 +230,27 @@ async fn a_signer_is_not_asked_for_a_row_that_was_changed_in_the_outbox() {
 
 /// Bug U44.
 #[tokio::test]
+async fn a_spare_takes_over_from_a_signer_that_hangs() {
+    sign_after_a_hang(Fault::WaitsWithSpare).await;
+}
+
+/// What is left of bug U44.
+#[tokio::test]
 #[should_panic(expected = "it signs nothing more")]
 async fn a_signer_that_hangs_once_is_asked_again() {
+    sign_after_a_hang(Fault::Waits).await;
+}
+
+async fn sign_after_a_hang(hang: fn(mpsc::Receiver<()>) -> Fault) {
     let (scene, (_never, wait)) = (Scene::new(), mpsc::channel());
-    let wallet = open(&scene, &Asked::default(), Some(Fault::Waits(wait))).await;
+    let wallet = open(&scene, &Asked::default(), Some(hang(wait))).await;
     let rows = [scene.elsewhere(0, 100).transfer.unsigned()];
     let spent = wallet.client().timeout() - Duration::from_secs(1);
     let hurried = || wallet.since(tokio::time::Instant::now() - spent, 1);
-    hurried().fill_signatures(&rows).await.unwrap_err();
-    (hurried().fill_signatures(&rows).await).expect("it signs nothing more");
+    for _ in 0..2 {
+        hurried().fill_signatures(&rows).await.unwrap_err();
+    }
+    (wallet.fill_signatures(&rows).await).expect("it signs nothing more");
 }
 
 /// A folder in which a release that sealed nothing has left the payment `tea` pending.
