@@ -8,8 +8,8 @@
 
 **Cause.** Each case had been overlooked.
 
-**Fix.** The first three are mended. A notice still goes only once its payment has been opened, and the 404 is as it was.
+**Fix.** The first three are mended, and `/wallet` redirects. A notice still goes only once its payment has been opened: the same mark makes the wallet ask before it repeats that payment.
 
 **Cost.** Nothing.
 
-**Test.** In `sdk/typescript/test/counter.test.ts`, the one for a slot that went to another. The offer is checked in the one marked T9 in `crates/demo/tests/counter.test.js`, in Chromium against a real network.
+**Test.** In `sdk/typescript/test/counter.test.ts`, the one for a slot that went to another. The offer is checked in the one marked T9 in `crates/demo/tests/counter.test.js`, in Chromium against a real network, and the redirect in `closed.test.js` beside it.

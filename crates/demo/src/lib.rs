@@ -3,7 +3,12 @@
 mod faucet;
 mod shop;
 
-use axum::{Json, Router, middleware::map_response, response::Response, routing::get};
+use axum::{
+    Json, Router,
+    middleware::map_response,
+    response::{Redirect, Response},
+    routing::get,
+};
 use lantern_client::Wallet;
 use lantern_merchant::Merchant;
 use serde_json::json;
@@ -36,6 +41,10 @@ pub fn router(
             json!({ "genesis": genesis, "gateways": gateways, "indexers": indexers, "faucet": "/faucet" }),
         );
         site = site.route(&format!("{WALLET_PATH}config.json"), get(config));
+        site = site.route(
+            WALLET_PATH.trim_end_matches('/'),
+            get(Redirect::temporary(WALLET_PATH)),
+        );
         // Otherwise a page that opened the wallet's tab could go on putting links in it.
         let isolate = map_response(async |response: Response| {
             ([("cross-origin-opener-policy", "same-origin")], response)

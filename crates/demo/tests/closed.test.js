@@ -9,6 +9,8 @@ import { fundedWallet, loseTransfers, press, shows } from "./wallet.js";
 
 test("the wallet pays only what is wanted", { timeout: 900_000 }, async (t) => {
   const demo = await startDemo(t);
+  const bare = await fetch(`${demo.shop}/wallet`);
+  assert.deepEqual([bare.status, new URL(bare.url).pathname], [200, "/wallet/"], "T10");
   const browser = await launch(t);
   const post = async (path, body = {}) => {
     const headers = { authorization: `Bearer ${demo.api_key}`, "content-type": "application/json" };
