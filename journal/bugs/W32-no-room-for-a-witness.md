@@ -20,4 +20,4 @@ Nothing.
 
 ## Tests
 
-It has none.
+`a_subscriber_whose_witness_has_no_place_is_told_of_a_gap`, in `crates/client/tests/sdk/gaps.rs`, is expected to fail.

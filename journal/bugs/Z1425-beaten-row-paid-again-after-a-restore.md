@@ -15,3 +15,5 @@
 **Test.** `a_cancelled_row_that_was_paid_under_a_new_id_is_not_paid_by_the_next_run`, in `crates/cli/tests/payouts.rs`.
 
 **What is left.** A single id, or a payout of which no row was paid, leaves no stamp, so a restored folder takes it for new. The cure is to let a beaten id be paid under its own name. `a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore` is expected to fail.
+
+No check after the restore can do it. A beaten transfer is in no history, so that history is the same as one in which the first id was never tried, and is a new payment of the same amount. This argument has had no second reader.
