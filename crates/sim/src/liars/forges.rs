@@ -18,7 +18,8 @@ use std::collections::BTreeMap;
 const VOLUNTEER_EVERY: Millis = 1_000;
 
 /// How many transfers the forged state claims to hold: so many that every peer seems far behind it.
-const FORGED_TRANSFERS: u64 = 1 << 40;
+/// It must fit one lane, since the higher bits of a sequence name the lane, and count for nothing.
+const FORGED_TRANSFERS: u64 = 1 << 30;
 
 #[derive(Default)]
 pub struct Forges {
@@ -195,6 +196,11 @@ impl Forges {
             time: mouth.now.wall,
             state: writer.finish(put),
         };
+
+        assert_eq!(
+            claim.state.transfers, FORGED_TRANSFERS,
+            "it would tempt nobody"
+        );
 
         let signature = mouth.sign(claim).signature;
         Checkpoint {

@@ -5,6 +5,7 @@ use super::{
     *,
 };
 use lantern_protocol::wire::{Reply, Request, RequestError, Spell};
+use lantern_sim::MemoryDisk;
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 use std::ops::Range;
 
@@ -447,9 +448,20 @@ fn forgotten_in_turn(hears_of_the_loss: bool) -> Cluster {
     reboot(&mut cluster, 0);
     (3..7).for_each(|peer| cluster.mend(0, peer));
 
-    // Validator 2 loses its disk, gets the lock back from validator 1, and is cut off.
     cluster.wipe(2);
     cluster.start(2);
+    recovers_unseen(&mut cluster, hears_of_the_loss);
+    cluster.roll_back_in_silence(1, second);
+    reboot(&mut cluster, 1);
+    for peer in [0, 3, 4, 5, 6] {
+        cluster.mend(1, peer);
+    }
+    cluster.run(60_000);
+    cluster
+}
+
+/// Validator 2 has forgotten the lock. It gets that back from validator 1, and is cut off.
+fn recovers_unseen(cluster: &mut Cluster, hears_of_the_loss: bool) {
     if hears_of_the_loss {
         cluster.mend(0, 2);
     }
@@ -458,19 +470,11 @@ fn forgotten_in_turn(hears_of_the_loss: bool) -> Cluster {
     for peer in [1, 3, 4, 5, 6] {
         cluster.mend(2, peer);
     }
-    joins(&mut cluster, 2);
+    joins(cluster, 2);
     cluster.isolate(2);
     cluster.run(3_000);
     let alice = cluster.founding.address(ALICE);
     assert_eq!(cluster.validator(2).look(&alice).locks.len(), 1);
-
-    cluster.roll_back_in_silence(1, second);
-    reboot(&mut cluster, 1);
-    for peer in [0, 3, 4, 5, 6] {
-        cluster.mend(1, peer);
-    }
-    cluster.run(60_000);
-    cluster
 }
 
 /// Whether the money is then spent again.
@@ -507,6 +511,66 @@ fn a_second_loss_does_not_confirm_the_excuse_for_the_first() {
     assert!(!is_spent_twice, "money was spent twice");
     cluster.heal();
     all_join(&mut cluster, 0..3);
+}
+
+/// Validator 0 boots on an old disk, and its `peers` take its tenure. It then loses validator 1, which has yet to report.
+/// From here on only the count of reports holds it back, unless it hears of a new tenure.
+fn lodges_its_tenure(cluster: &mut Cluster, backup: MemoryDisk, peers: &[ValidatorId]) {
+    cluster.roll_back_in_silence(0, backup);
+    reboot(cluster, 0);
+    peers.iter().for_each(|&peer| cluster.mend(0, peer));
+    assert!(cluster.run_until(60_000, |cluster| {
+        cluster.is_doubting(0) && {
+            let safety = cluster.validator(0).safety();
+            safety.doubt_fence().is_some() && safety.is_tenure_lodged()
+        }
+    }));
+    assert_eq!(cluster.validator(0).safety().peers_reported(), 0);
+    cluster.cut(0, 1);
+}
+
+/// U55. Validator 1 reaches too few peers to sign a new tenure.
+#[test]
+fn an_excuse_is_no_report_though_the_tenure_is_lodged() {
+    let mut cluster = of_size(4);
+    cluster.run(30_000);
+    let backup = cluster.disk(0).clone();
+    pays_in_secret(&mut cluster, &[0, 1], &[LIAR]);
+    lodges_its_tenure(&mut cluster, backup, &[1, 2, LIAR]);
+
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.mend(0, 1);
+    cluster.run(60_000);
+    let is_spent_twice = spends_again(&mut cluster, &[0, 2], &[LIAR]);
+    assert!(!is_spent_twice, "money was spent twice");
+    assert!(cluster.validator(0).safety().is_tenure_lodged());
+}
+
+/// U55. Never more than two have forgotten at once. Validator 1 reaches too few peers to sign a new tenure.
+#[test]
+fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
+    let mut cluster = of_size(7);
+    cluster.run(30_000);
+    let [first, third] = [0, 2].map(|id| cluster.disk(id).clone());
+    pays_in_secret(&mut cluster, &[0, 1, 2], &[5, 6]);
+    lodges_its_tenure(&mut cluster, first, &[1, 3, 4, 5, 6]);
+    cluster.roll_back_in_silence(2, third);
+    reboot(&mut cluster, 2);
+    (3..7).for_each(|peer| cluster.mend(2, peer));
+    recovers_unseen(&mut cluster, true);
+
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.mend(0, 1);
+    cluster.run(60_000);
+    let is_spent_twice = spends_again(&mut cluster, &[0, 3, 4], &[5, 6]);
+    assert!(!is_spent_twice, "money was spent twice");
+    assert!(cluster.validator(0).safety().is_tenure_lodged());
+
+    cluster.heal();
+    all_join(&mut cluster, 0..3);
+    settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
 }
 
 /// Makes up an answer from the request's id, whenever it is asked for its spell.
