@@ -24,6 +24,7 @@ pub struct Line {
 #[derive(Default)]
 struct Asks {
     up: bool,
+    connections: u64,
     next: u64,
     waiting: HashMap<u64, oneshot::Sender<Reply>>,
 }
@@ -62,7 +63,11 @@ impl Line {
             folder.dialer(validator, identity),
             LinkLimits::default(),
             move |event| match event {
-                LinkEvent::Up(_) => lock(&shared).up = true,
+                LinkEvent::Up(_) => {
+                    let mut asks = lock(&shared);
+                    asks.up = true;
+                    asks.connections += 1;
+                }
                 LinkEvent::Down(_) => {
                     let mut asks = lock(&shared);
                     asks.up = false;
@@ -83,6 +88,12 @@ impl Line {
     /// Whether it is connected.
     pub fn is_up(&self) -> bool {
         lock(&self.asks).up
+    }
+
+    /// The number of its connection, if it has one. A validator that has restarted has another.
+    pub fn connection(&self) -> Option<u64> {
+        let asks = lock(&self.asks);
+        asks.up.then_some(asks.connections)
     }
 
     /// Sends `request`, and ignores any reply.

@@ -111,8 +111,7 @@ fn watch(
         let slot = due.signed.transfer.slot();
         tokio::select! {
             () = probe::unstick(run.clone(), slot, due.row.at_us) => return,
-            () = run.record.forgotten(&holders, amnesias), if !holders.is_empty() => {}
-            () = lost::with_holders(&run, slot, &holders), if !holders.is_empty() => {}
+            () = lost::with_holders(&run, slot, &holders, amnesias), if !holders.is_empty() => {}
         }
         eprintln!(
             "{:8}only {holders:?} held a crashed transfer, and lost it",
