@@ -162,6 +162,25 @@ fn a_key_is_shown_only_once_it_would_survive_a_power_cut() {
         .fails("pipe.toml");
 }
 
+/// M14.
+#[cfg(target_os = "linux")]
+#[test]
+fn init_syncs_its_secrets_and_then_their_folder() {
+    let net = Net::prepare("");
+    fs::create_dir(net.path("shop")).unwrap();
+    fs::write(net.path("syncs-are-listed"), "").unwrap();
+    let mut init = net.command(&format!(
+        "merchant init --name Shop --account {} --opening-balance 0 --config shop/merchant.toml",
+        net.address("bob")
+    ));
+    harness::Outcome::of(init.env("LD_PRELOAD", net.faults())).ok();
+
+    let folder = net.path("shop").canonicalize().unwrap();
+    let synced = fs::read_to_string(net.path("syncs-are-listed")).unwrap();
+    let both = format!("{0}/merchant.toml\n{0}\n", folder.display());
+    assert!(synced.contains(&both), "{synced}");
+}
+
 /// The most files that the service may open, and more connections than that.
 const FILES: usize = 600;
 const CROWD: usize = 700;

@@ -546,13 +546,7 @@ fn a_receipt_is_not_left_with_one_indexer_unasked() {
 fn a_restored_wallet_pays_on_a_machine_whose_clock_is_wrong() {
     let net = Net::start("");
     net.restore_alice();
-    let (bob, library) = (net.address("bob"), net.path("faults.so"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/validator/faults.c");
-    let built = std::process::Command::new("cc")
-        .args(["-shared", "-fPIC", source, "-ldl", "-o"])
-        .arg(&library)
-        .status();
-    assert!(built.unwrap().success());
+    let (bob, library) = (net.address("bob"), net.faults());
     fs::write(net.path("clock-is-an-hour-fast"), "").unwrap();
 
     let mut pay = net.command(&format!("pay {bob} 1 --wallet restored --timeout 60"));

@@ -9,7 +9,7 @@ use harness::{
     eventually,
     votes::{votes_for, votes_on},
 };
-use lantern_client::{Payment, Wallet};
+use lantern_client::{KeyFile, Payment, Phrase, Wallet};
 use lantern_protocol::{Certificate, InclusionBuilder, MAX_RUN, Receipt, Vote};
 use std::time::Duration;
 
@@ -142,6 +142,38 @@ async fn a_withheld_receipt_settles_after_the_thaw_and_the_difference_is_taken_b
     let lost = net.run(&format!("pay {shop} 30 --id laptop --wallet {LAPTOP}"));
     lost.fails("moved no money");
     assert_eq!(net.balance(shop), FUNDS + 1_000);
+}
+
+/// The first run finds the payment void, which frees its id, and needs the key to take the difference back.
+#[tokio::test]
+async fn a_repeat_that_asks_for_the_passphrase_signs_no_new_payment() {
+    let mut net = Net::start("--reserve 0.10");
+    let [alice, shop] = ["alice", "shop"].map(|name| net.address(name));
+    let behind_the_rival = [(1_000, "phone"), (2_500, "rent")].map(|(amount, id)| Payment {
+        recipient: shop,
+        amount,
+        key: Some(id.into()),
+        ..Payment::default()
+    });
+    let payments = behind_the_rival.map(|it| it.stamped(alice));
+    open(&net, PHONE).sign(&payments).await.unwrap();
+    let receipt = split(&mut net).await;
+    net.run(&format!("thaw --wallet {LAPTOP}")).ok();
+    let pay = format!("pay {shop} 25 --id rent --not-paid-before");
+    net.run(&pay).fails("held in a closed lane");
+    net.client().deliver(&receipt).await.unwrap();
+
+    let phrase = net.run("wallet phrase").ok();
+    let phrase = Phrase::parse(phrase["phrase"].as_str().unwrap()).unwrap();
+    std::fs::remove_file(net.path(PHONE).join("key.json")).unwrap();
+    KeyFile::create(&net.path(PHONE), &phrase, 0, Some("secret")).unwrap();
+    std::fs::write(net.path("typed"), "secret").unwrap();
+
+    let pay = format!("{pay} --passphrase-file typed");
+    net.run(&pay).fails("nothing new was signed");
+    assert_eq!(net.balance(shop), FUNDS + 1_000);
+    net.run(&pay).ok();
+    assert_eq!(net.balance(shop), FUNDS + 3_500);
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ struct Validator {
     got: Vec<Request>,
     bytes: usize,
     loses_frames: bool,
+    has_lost_a_frame: bool,
     spoils_blobs: bool,
 }
 
@@ -145,12 +146,16 @@ impl World {
     }
 
     fn serve(&mut self, id: ValidatorId, ask: &RequestFrame) -> Option<Reply> {
-        let validator =
-            Some(&mut self.validators[usize::from(id)]).filter(|to| !to.loses_frames)?;
+        let validator = &mut self.validators[usize::from(id)];
+        if validator.loses_frames {
+            validator.has_lost_a_frame = true;
+            return None;
+        }
         validator.bytes += encode(ask).len();
         let arrived = match validator.unpacker.receive(encode(ask)) {
             Ok(arrived) => arrived,
-            Err((_, why)) => return Some(Reply::Rejected(why)),
+            Err((_, why)) if validator.has_lost_a_frame => return Some(Reply::Rejected(why)),
+            Err((_, why)) => panic!("validator {id} had every frame, and refused one: {why:?}"),
         };
         Some(
             match arrived.request(&validator.directory).map(|ask| ask.request) {

@@ -198,10 +198,13 @@ async fn check_peers_are_upgraded(network: &Network, peers: &[Dialer]) -> Result
         let connection = peer.connect().await;
         connection.map(|connection| connection.version)
     }));
-    let (upgraded, older): (Vec<u8>, Vec<u8>) =
-        (versions.await.into_iter().flatten()).partition(|&version| version >= TENURES_SINCE);
-    let (upgraded, needed) = (upgraded.len(), network.quorum() - 1);
-    match older.is_empty() || upgraded >= needed {
+    let versions = Vec::from_iter(versions.await.into_iter().flatten());
+    check_versions(&versions, network.quorum() - 1)
+}
+
+fn check_versions(versions: &[u8], needed: usize) -> Result<(), Problem> {
+    let upgraded = versions.iter().filter(|&&it| it >= TENURES_SINCE).count();
+    match upgraded == versions.len() || upgraded >= needed {
         true => Ok(()),
         false => Err(Problem::OlderPeers { upgraded, needed }),
     }
@@ -314,5 +317,21 @@ async fn vacate(database: &mut Database, holdings: &Holdings) -> Result<WallTime
         _ if holdings.outlast(now) => Err(Problem::EnrolledLater),
         _ if holdings.outlast(left_at) => Err(Problem::OtherEnrolment),
         _ => database.bury(holdings.end().min(now)).await.map(|()| now),
+    }
+}
+
+/// Bug Z607.
+#[test]
+fn an_enrolment_beside_an_older_peer_needs_enough_upgraded_ones() {
+    let (old, new) = (TENURES_SINCE - 1, TENURES_SINCE);
+    assert!(matches!(
+        check_versions(&[old, new], 2),
+        Err(Problem::OlderPeers {
+            upgraded: 1,
+            needed: 2
+        })
+    ));
+    for versions in [&[old, new, new][..], &[new], &[]] {
+        assert!(check_versions(versions, 2).is_ok(), "{versions:?}");
     }
 }

@@ -207,6 +207,16 @@ impl Net {
         self
     }
 
+    /// Builds the library of faults, for `LD_PRELOAD`.
+    pub fn faults(&self) -> PathBuf {
+        let library = self.path("faults.so");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/validator/faults.c");
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", source, "-ldl", "-o"]);
+        assert!(compiler.arg(&library).status().unwrap().success());
+        library
+    }
+
     /// Founds a prepared network again, as it was done before accounts could thaw.
     pub fn refound_without_lanes(&mut self) {
         let mut genesis = self.network().genesis().clone();

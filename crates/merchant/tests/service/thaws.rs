@@ -1,7 +1,7 @@
 //! Thaws that race: with a slow read, a rival opening, a twin or a restore.
 
 use crate::{
-    gateway::{Committee, now},
+    gateway::{Committee, key, now},
     shop::{Shop, eventually, path_of},
 };
 use lantern_protocol::Transfer;
@@ -201,4 +201,39 @@ async fn resuming_beside_a_deadlock_keeps_the_lane_that_has_the_stake() {
     let slot = shop.paid("later", 200).await["sequence"].as_u64().unwrap();
     assert_eq!(shop.get("/v1/treasury").await["lane"], 1);
     assert!(slot > shop.config.account.lane(1).first() + lantern_protocol::MAX_RUN as u64);
+}
+
+/// Bug Z464. A roster has let the account thaw, and only a read tells the service so.
+#[tokio::test]
+async fn a_service_that_knows_of_no_roster_finds_a_forgotten_lock_in_a_later_lane() {
+    let mut shop = Shop::funded(10_000).await;
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    let path = shop.withdraw("a", 100).await;
+    shop.stop().await;
+
+    let lane = shop.config.account.lane(1);
+    let reserve = shop.committee.network.parameters().reserve;
+    let opening = Transfer::opening(lane, reserve.into());
+    shop.show(&shop.committee.certify(opening, now()));
+    let forgotten = Transfer {
+        sender: shop.config.account,
+        sequence: lane.first() + 1,
+        recipient: key(8).address(),
+        amount: 100,
+        reference: path.rsplit('/').next().unwrap().parse().unwrap(),
+    };
+    let wallet = lantern_client::Wallet::open(&shop.wallet, shop.client.clone()).unwrap();
+    let locks = vec![wallet.sign_unrecorded(forgotten).unwrap()];
+    shop.committee.locks.send_replace(locks);
+    shop.committee.holds_transfers.send_replace(true);
+
+    // It asks for locks before any read has ended. If it is too slow for that, it passes all the same.
+    let holds = shop.gateways.each_ref().map(|it| it.holds_reads.clone());
+    holds.iter().for_each(|it| _ = it.send_replace(true));
+    shop.start().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    holds.iter().for_each(|it| _ = it.send_replace(false));
+
+    let refusal = shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
+    assert_eq!(refusal["code"], "not_cancellable", "{refusal}");
 }

@@ -176,7 +176,25 @@ fn roll_calls_and_an_anchored_reboot_beside_a_dark_validator_do_not_wait_for_eac
 /// The standby's operator leaves the anchor, and the database then goes back to before the takeover.
 #[test]
 fn a_farewell_hides_no_successor() {
-    let (mut cluster, disks) = seven(&[0]);
+    wake_after_a_farewell(seven(&[0]));
+}
+
+/// The farewell then seems older than the enrolment, and so does not bar the sleeper.
+#[test]
+fn nor_does_it_if_the_key_was_enrolled_on_a_fast_clock() {
+    let (mut cluster, _) = seven(&[]);
+    cluster.crash(0);
+    cluster.skew(0, reboots::DAY);
+    cluster.anchor(0);
+    cluster.skew(0, 0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.run(10_000);
+    let disks = LIARS.map(|id| cluster.disk(id).clone());
+    wake_after_a_farewell((cluster, disks));
+}
+
+fn wake_after_a_farewell((mut cluster, disks): (Cluster, [MemoryDisk; 2])) {
     let (sleeper, standby) = takeover(&mut cluster, disks);
     let enrolment = cluster.validator(1).safety().tenure_of(0).unwrap();
     let farewell = enrolment.farewell(cluster.time(1).wall).unwrap();

@@ -568,9 +568,16 @@ fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
     assert!(!is_spent_twice, "money was spent twice");
     assert!(cluster.validator(0).safety().is_tenure_lodged());
 
+    // Validator 2 doubts again, and cannot report until it has been told the time.
+    reboot(&mut cluster, 2);
+    cluster.mend(0, 2);
+    cluster.run(60_000);
+    let is_spent_twice = spends_again(&mut cluster, &[0, 3, 4], &[5, 6]);
+    assert!(!is_spent_twice, "a later doubt confirmed the report");
+
     cluster.heal();
     all_join(&mut cluster, 0..3);
-    settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
+    assert!(!spends_again(&mut cluster, &[0, 3, 4], &[5, 6]));
 }
 
 /// Makes up an answer from the request's id, whenever it is asked for its spell.

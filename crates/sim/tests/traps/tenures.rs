@@ -392,6 +392,10 @@ fn a_word_of_leaving_does_not_undo_a_later_enrolment() {
     cluster.roll_back(twin, backup, false);
     cluster.reboot(twin);
     at_most_one_votes(&mut cluster, twin);
+    assert!(
+        cluster.is_voting(0),
+        "the old word took the key from its anchor"
+    );
 }
 
 /// Validator 1 is the last to be upgraded.
