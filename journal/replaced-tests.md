@@ -1535,3 +1535,47 @@ Z765's page says that a payment needs the extra peer anyway. That is not so if t
 So did nine, with one dark and three rebooted. By the old rule, their `2f + 1` voters were enough.
 
 Nobody else has checked this model's own changes, which are those marked as restored. It saw all four planted bugs caught.
+
+## The fixes after `d4ce3c25`
+
+A model that wrote none of these changes read every older test, harness, oracle and planted bug that they changed or deleted. It ran planted bugs, and none of the testers' scripts. The verdicts are model-labelled.
+Nothing in `scenarios/` changed.
+
+| Change | Verdict |
+|---|---|
+| `d6826186`: the command's harness waits until every validator votes | As strict. It waits for its tests' premise, before any fault. They no longer meet a late validator by chance, which none meant to test. |
+| `a-roll-call-needs-one-answer-fewer` follows the code | **Weaker, and restored.** Its second edit was left on a count that denials no longer use, so its trap passed ([U56](bugs/U56-planted-bugs-that-escape.md)). |
+| `a-word-of-leaving-has-no-date` follows the code | The same bug, but a new rule hid it from its trap. **Restored.** |
+| Three other planted edits follow the code | As strict. Two were seen caught. The anchor's was only read. |
+| `a_rewritten_row_and_a_new_server…` became two tests | Stricter on safety, and **weaker on liveness,** as Z400's fix demands. The old test required a vote on a row that a restored dump also gives. Every other assertion stays. |
+| `enrols_after_a_copy_and_a_peers_fence` loses the answers about tenures to one restart | As strict: both its tests still catch `a-peers-fence-clears-a-copy`. The schedule is narrower, and the watch skips that validator from then on. |
+| The watch for two drafts in one turn compares only drafts of one number | **A little weaker,** by just what Z1011's fix allows. Such drafts are no rivals, and the check for forks is the same. |
+| The models of denials, tenures, rosters and takeovers follow the rules | As strict. Each must keep the same properties. |
+| The simulator enrols, leaves and vouches as the commands do, and stops a process that gives way | As strict, and more faithful. The seeds need not reach `GaveWay`, so only traps do. |
+| The simulator's watch covers seals | Stricter. |
+| `edfa1de6`: the lab counts a full validator as one that votes | As strict, though its reason is wrong: the lab asks on the wire, where a full validator already said so. It only allows the next lost disk sooner, and compares ledgers sooner. |
+| `09d89f54`: the outside check verifies the folder that was founded | As strict. The id, the key and the balances are compared as before. |
+| `a4efdcfe`: the outside check lets `finish` end with 75 once it has printed `held` | Nearly as strict. `finish` does that only where it used to end with 0, but the check now accepts both. |
+| Scripted validators tell the true time, and the test of a slow clock sets its own | As strict. |
+| `while_an_archive_restarts…` sends its transfer 5 s sooner | **Weaker.** Its timing was changed to pass, after the product's patience fell from 60 s to 10. It was new that day, and the longer absence is now an expected failure, so nothing is hidden. |
+| The merchant's tests leave fillers out of `sent`, and its mock gateway bundles them | As strict on payments, and the statement must count fillers. **A little weaker** in that needless fillers pass, unless a test pins a sequence. |
+| The mock's `lane_balance` stops at zero | **A little weaker:** an overdrawn lane no longer panics in the mock. Nobody listed it. |
+| `reconciled_after`, and the test of an awaited instance, read the metrics. `older_books_keep_their_opening…` retires the lost instance first | As strict. The old reads were bug H6. |
+| `a_written_off_transfer_that_no_log_remembers…` waits with 5,000, not 2,000 | **The workload changed,** but only so that the payout is still more than the write-off, which now has fillers. The assertions are the same, and must hold even after the line is closed. As strict. |
+| `resuming_after_a_loss_is_safe_where_no_lane_can_open` | Stricter. The expected failure asked for a lane where none can exist. Now no payout may take a slot that a forgotten run could hold. |
+| `a_receipt_that_is_withheld…` withholds only until all is confirmed | As strict on Z1020: the run is learned without the receipt, which must then be served. It does not ask while the receipt is still withheld. |
+| Two tests in `treasury_lanes.rs` dismiss the held payout | Stricter in one, which now demands the alarm, and as strict in the other. |
+| `a_store_of_version_5_opens_whole` runs `lantern trust` first | As strict on the data. **A little narrower:** that store is no longer opened in a doubt. |
+| The unit test of a fence a day ahead became a test of real processes | Stricter: an hour, both ways, and on the wire too. |
+| `sslmode=require` must verify | Stricter. |
+| A signer's fault strikes at the first transfer. A row with no key has no reference. Another folder gives its word. Two tests of pruning say `--one-copy` | As strict. Each only reaches its old premise. |
+| `a_repeated_payout_pays_only…` must first be `unsure` | Stricter on safety, and **weaker on availability:** the added row needs the owner's word. |
+| The test of a cancelled row stamps its rows | As strict, and as the command does. |
+| F10's test freezes `Date`. The demo's test expects another heading | As strict. The same buttons, and the shop's word, are still asserted. |
+| The test of a saved sheet of addresses moved to `crates/table` | Stricter, but its title row gained a separator. Nobody listed it. **Restored** as a further case. |
+| `1d9c0928`: three tests of the container image are deleted with it | They have nothing left to test. One was J20's expected failure, so J20 ended by **a withdrawn promise,** and not by a fix. |
+| A twin in the simulator has its key's date of enrolment. The sieges' assertion gained a message | As strict. |
+| The tests of Z570, Z801, Z802, Z1072 and Z1081 must pass. Others gained steps, cases or shared helpers | Stricter, or as strict. |
+| Testers' scripts: Z1001 may be refused with 503 and subscribe again, and Z1033 preloads its false clock | As strict. |
+
+Nobody else has checked this model's own changes. They are those marked as restored, and those of [U55](bugs/U55-planted-bugs-that-no-attack-catches.md), U56, [U58](bugs/U58-the-lab-hides-a-failure-to-finish.md), [U60](bugs/U60-the-outside-check-excuses-too-much.md), [U63](bugs/U63-the-siege-of-a-hundred.md) and [U64](bugs/U64-tests-that-were-left-weaker.md).

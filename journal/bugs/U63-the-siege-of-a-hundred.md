@@ -37,3 +37,5 @@ A lead: once a checkpoint is three turns overdue, collectors' certificates pay t
 
 **Its tests.** In [`siege.rs`](../../crates/sim/tests/stocks/siege.rs), `a_siege_of_sixteen_starved_validators_lets_payments_finish` finished 1 payment before the fix, and 79 after it. It does not tell the three changes apart. `one_entry_a_turn_at_each_validator_stops_no_payment` is expected to fail.
 The siege of ten went from about 20 payments to 47, and that of 31 now makes a checkpoint in all twelve turns.
+
+**The other ignored tests.** No script ran ten of them. `scripts/long-tests` now does, with the checker's measurement, and expects this siege to fail. The model's seven and the checker's were run in a release build, and passed.

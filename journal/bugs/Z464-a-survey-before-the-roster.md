@@ -1,6 +1,6 @@
 # Z464: A treasury that knows of no roster surveys the wrong lane
 
-> 2027-01-08, `d24f36f9`. **Fixed.** Found and mended by reading. No test shows it yet.
+> 2027-01-08, `d24f36f9`. **Fixed.** Found and mended by reading. [Its test](U65-guards-with-no-test.md) passes without the fix too.
 
 This needs a network that a roster switched to thawing, a treasury that has thawed, and a start without `rosters.json`.
 

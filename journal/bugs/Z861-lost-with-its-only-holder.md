@@ -18,6 +18,8 @@ That run did not record their holders, so this is not shown. A scenario's loads 
 - From Δ after it was locked, the first word of each honest holder, other than that it is joining, is that it is recovering.
 - No honest validator that the load is connected to has it locked or settled.
 
+[U58](U58-the-lab-hides-a-failure-to-finish.md) made both stricter.
+
 ## What it cost
 
 One more question to a validator, for each crashed transfer that takes over Δ. The next run of `every-fault` passed, but lost no transfer, so it does not show the fix.

@@ -83,3 +83,5 @@ We did not find why the traps pass. Our guess is that later rules, such as tenur
 We have no argument that any of these rules is implied by another, so all stay.
 
 `anchor-timeout-is-success` did not build. Its edit has been mended, and has not been run.
+
+[U55](../bugs/U55-planted-bugs-that-no-attack-catches.md) and [U56](../bugs/U56-planted-bugs-that-escape.md) have the causes, the mends and a later run.

@@ -122,6 +122,7 @@ mod tests {
             format!("\u{feff}Customers;\r\nName;Address\r\n\"Ann, Ltd\";\"{A}\"\r\n;\r\nBo;{loud}");
         for file in [
             Vec::from_iter(sheet.encode_utf16().flat_map(u16::to_le_bytes)),
+            sheet.replacen(';', "", 1).into(),
             sheet.into(),
             [b"Zo\xeb,", format!("{A}\nBo,{B}").as_bytes()].concat(),
             format!("{A};\"two\nlines\"\n{B};one").into(),

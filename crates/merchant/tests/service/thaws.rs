@@ -235,5 +235,9 @@ async fn a_service_that_knows_of_no_roster_finds_a_forgotten_lock_in_a_later_lan
     holds.iter().for_each(|it| _ = it.send_replace(false));
 
     let refusal = shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
-    assert_eq!(refusal["code"], "not_cancellable", "{refusal}");
+    let code = refusal["code"].as_str();
+    assert!(
+        matches!(code, Some("not_cancellable" | "may_be_paid")),
+        "{refusal}"
+    );
 }

@@ -347,6 +347,7 @@ fn a_siege_of_a_hundred_with_twice_the_processor_stops_no_vote() {
 
 #[test]
 #[ignore = "it takes minutes, and fails: see journal/bugs/U63-the-siege-of-a-hundred.md"]
+#[should_panic(expected = "payments or reads have stalled")]
 fn a_siege_of_a_hundred_stops_no_vote() {
     Siege {
         validators: 100,

@@ -179,7 +179,8 @@ fn a_farewell_hides_no_successor() {
     wake_after_a_farewell(seven(&[0]));
 }
 
-/// The farewell then seems older than the enrolment, and so does not bar the sleeper.
+/// The farewell then seems older than the enrolment, and so does not bar the sleeper. Nor does it pass for a
+/// later fence, since the sleeper has had one of its own.
 #[test]
 fn nor_does_it_if_the_key_was_enrolled_on_a_fast_clock() {
     let (mut cluster, _) = seven(&[]);
@@ -187,6 +188,9 @@ fn nor_does_it_if_the_key_was_enrolled_on_a_fast_clock() {
     cluster.skew(0, reboots::DAY);
     cluster.anchor(0);
     cluster.skew(0, 0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.wipe(0);
     cluster.start(0);
     joins(&mut cluster, 0);
     cluster.run(10_000);
