@@ -1538,7 +1538,7 @@ Nobody else has checked this model's own changes, which are those marked as rest
 
 ## The fixes after `d4ce3c25`
 
-A model that wrote none of these changes read every older test, harness, oracle and planted bug that they changed or deleted. It ran planted bugs, and none of the testers' scripts. The verdicts are model-labelled.
+A model that wrote none of these changes read every older test, harness, oracle and planted bug that they changed or deleted, up to `7e16f460`. It ran planted bugs, and none of the testers' scripts. The verdicts are model-labelled.
 Nothing in `scenarios/` changed.
 
 | Change | Verdict |
@@ -1575,6 +1575,7 @@ Nothing in `scenarios/` changed.
 | The test of a saved sheet of addresses moved to `crates/table` | Stricter, but its title row gained a separator. Nobody listed it. **Restored** as a further case. |
 | `1d9c0928`: three tests of the container image are deleted with it | They have nothing left to test. One was J20's expected failure, so J20 ended by **a withdrawn promise,** and not by a fix. |
 | A twin in the simulator has its key's date of enrolment. The sieges' assertion gained a message | As strict. |
+| U44's expected failure waits out two timeouts, where it was one, and then has its whole time | **A little weaker:** a cure may now cost a second failed call, as the spare does. It was new that day, and nobody listed it. |
 | The tests of Z570, Z801, Z802, Z1072 and Z1081 must pass. Others gained steps, cases or shared helpers | Stricter, or as strict. |
 | Testers' scripts: Z1001 may be refused with 503 and subscribe again, and Z1033 preloads its false clock | As strict. |
 
