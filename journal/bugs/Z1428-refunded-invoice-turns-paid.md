@@ -11,6 +11,6 @@
 **Fix.** After a loss, a payment of an older open invoice waits until the books have all that was sent. If it went back in full, it counts as late.
 Expiring the invoice then was rejected, since another payer may have paid it in time.
 
-**Cost.** Such payments, and the feed behind them, wait for the learning or a write-off. An invoice that was paid and then wholly refunded, all since the backup, comes back unpaid: nothing is left to tell the two apart.
+**Cost.** Such payments wait for the learning or a write-off, and at first their receipts were not kept ([Z1686](Z1686-a-reboot-loses-a-sale.md)). An invoice that was paid and then wholly refunded, all since the backup, comes back unpaid: nothing is left to tell the two apart.
 
 **Test.** `a_payment_that_went_back_before_a_loss_does_not_pay_its_invoice`, in [`replays.rs`](../../crates/merchant/tests/service/replays.rs).

@@ -1,8 +1,9 @@
 //! Receipts that payers hand in. One is final by itself, so a till with no connection can take it. But its money cannot be
 //! spent until validators hold it, so one that cannot be delivered at once is kept, and delivered when they can be reached.
+//! A receipt that the books have set aside is kept in the same way, until they have counted it too.
 
-use crate::{Error, Merchant};
-use lantern_protocol::Receipt;
+use crate::{Error, Merchant, records::Payment};
+use lantern_protocol::{Bundle, Receipt, Verify};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -13,6 +14,26 @@ const AT_ONCE: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_secs(2);
 
 impl Merchant {
+    /// Checks `receipt`, and gives it to the books. Says whether they now have its payment.
+    pub(crate) async fn count_receipt(&self, receipt: &Receipt) -> Result<bool, Error> {
+        let bundle = Bundle {
+            inclusions: vec![receipt.inclusion.clone()],
+            certificate: receipt.certificate.clone(),
+        };
+        let bundle = (bundle.verified(self.client.network())).or(Err(Error::BadReceipt(
+            "was tampered with, or is from another network",
+        )))?;
+        if receipt.transfer().recipient != self.config.account {
+            return Err(Error::BadReceipt("is for a payment to someone else"));
+        }
+        if self.books.record(&[bundle]).await? > 0 {
+            return Ok(true);
+        }
+        let id = [Payment::id_of(receipt.transfer().slot()).into()];
+        let known: Vec<Payment> = self.books.select("WHERE id = $1", &id).await?;
+        Ok(!known.is_empty())
+    }
+
     /// Delivers `receipt`, or else sees to it that it will be.
     pub(crate) async fn deliver_soon(&self, receipt: &Receipt) -> Result<(), Error> {
         match timeout(AT_ONCE, self.client.deliver(receipt)).await {
@@ -28,10 +49,15 @@ pub async fn deliver(merchant: Arc<Merchant>) -> Result<(), Error> {
         let mut id = String::new();
         while let Some(row) = merchant.books.next_undelivered(&id).await? {
             id.clone_from(&row.id);
-            let delivery =
-                async { Ok::<_, Error>(merchant.client.deliver(&row.receipt()?).await?) };
+            let delivery = async {
+                let receipt = row.receipt()?;
+                let is_counted = merchant.count_receipt(&receipt).await;
+                merchant.client.deliver(&receipt).await?;
+                is_counted
+            };
             match delivery.await {
-                Ok(_) => merchant.books.note_delivered(&id).await?,
+                Ok(true) => merchant.books.note_delivered(&id).await?,
+                Ok(false) => {}
                 Err(error) => tracing::warn!("payment {id} is yet to be delivered: {error}"),
             }
         }

@@ -99,6 +99,10 @@ async fn send_back(merchant: &Merchant, invoice: &str, payment: &str) -> Result<
     {
         return Ok(());
     }
+    let id = invoice.id.to_string();
+    if merchant.books.is_dismissed(&id, invoice.received).await? {
+        return Ok(());
+    }
     let key = format!("{REQUESTER}/{}", payment.id);
     let mut forgotten = merchant.books.forgotten_refunds(&payment).await?;
     let basis = refund_basis(&payment, Some(&invoice), &forgotten);

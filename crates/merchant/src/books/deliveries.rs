@@ -1,28 +1,34 @@
-//! Receipts that payers handed in, until validators are known to hold them.
+//! Receipts that payers handed in, until validators are known to hold them, and receipts that cannot be counted yet.
 
 use super::{
-    Books, Record,
+    Books, Record, Write,
     lane_notes::{note, store},
     slots::from_base64,
     sql,
 };
 use crate::{Error, records::Payment};
 use base64::{Engine as _, prelude::BASE64_STANDARD};
-use lantern_protocol::{Receipt, encode};
+use lantern_protocol::{Bundle, Receipt, Transfer, Verified, encode};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashSet};
 
 /// The name of [`Books::first_lost_slot`] among the cursors.
 const LOST_FROM: &str = "ledger lacks from";
 
 #[derive(Serialize, Deserialize)]
 pub struct Undelivered {
-    /// Its payment's id.
+    /// Its payment's id. One that cannot be counted yet adds its date, since any of a payment's receipts may be in time.
     pub id: String,
     /// The receipt's canonical bytes, in base64.
     bytes: String,
 }
 
 impl Undelivered {
+    fn new(id: String, receipt: &Receipt) -> Self {
+        let bytes = BASE64_STANDARD.encode(encode(receipt));
+        Self { id, bytes }
+    }
+
     pub fn receipt(&self) -> Result<Receipt, Error> {
         from_base64(&self.bytes)
     }
@@ -33,13 +39,41 @@ impl Record for Undelivered {
     const NAME: &str = "receipt";
 }
 
+impl Write<'_> {
+    /// Keeps the receipts that `bundles` have of `transfers`, which validators may prune before they can be counted.
+    /// Says whether any is new.
+    pub(super) async fn set_aside(
+        &mut self,
+        bundles: &[Verified<Bundle>],
+        transfers: &HashSet<Transfer>,
+    ) -> Result<bool, Error> {
+        let mut rows = BTreeMap::new();
+        for bundle in bundles {
+            let inclusions = bundle.inclusions.iter();
+            for inclusion in inclusions.filter(|it| transfers.contains(&it.transfer)) {
+                let payment = Payment::id_of(inclusion.transfer.slot());
+                let id = format!("{payment} of {}", bundle.certificate.header.issued);
+                let receipt = Receipt {
+                    inclusion: inclusion.clone(),
+                    certificate: bundle.certificate.clone(),
+                };
+                rows.insert(id.clone(), Undelivered::new(id, &receipt));
+            }
+        }
+        let ids = Vec::from_iter(rows.keys());
+        for kept in sql::find::<Undelivered>(&mut self.db, "id", &ids).await? {
+            rows.remove(&kept.id);
+        }
+        self.entry.undelivered.extend(rows.into_values());
+        sql::put(&mut self.db, &self.entry.undelivered).await?;
+        Ok(!self.entry.undelivered.is_empty())
+    }
+}
+
 impl Books {
     /// Notes that `receipt` is yet to be delivered.
     pub async fn owe_delivery(&self, receipt: &Receipt) -> Result<(), Error> {
-        let row = Undelivered {
-            id: Payment::id_of(receipt.transfer().slot()),
-            bytes: BASE64_STANDARD.encode(encode(receipt)),
-        };
+        let row = Undelivered::new(Payment::id_of(receipt.transfer().slot()), receipt);
         let mut write = self.write().await?;
         write.entry.undelivered.push(row);
         sql::put(&mut write.db, &write.entry.undelivered).await?;

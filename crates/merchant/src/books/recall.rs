@@ -18,11 +18,13 @@ use super::{
     following::Place,
     halts::COMMANDED,
     lane_notes::note,
+    limits::Window,
     payouts::PayoutWrite,
     refunds::Refunded,
     slots::outbox_row,
     sql,
     witnessing::Witnessed,
+    write_off::stands_for,
 };
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus,
@@ -486,6 +488,9 @@ impl<'a> Write<'a> {
         if self.books.is_new && self.books.check_ins() == 0 {
             return Ok(());
         }
+        if self.books.config.limits.per_day.is_none() {
+            Window::forget(&mut self.db).await?;
+        }
         let past = self.books.memory().number + 1;
         self.totals.era = past.max(self.now * NUMBERS_PER_MS);
         self.doubt().await
@@ -639,6 +644,7 @@ impl PayoutWrite<'_> {
 
     /// Brings each payout as far as it is in `logged`. `run` is the last that the same log has sent.
     async fn restore(&mut self, logged: Vec<Payout>, run: &[SignedTransfer]) -> Result<(), Error> {
+        self.recall_lines(&logged).await?;
         let sent: HashMap<_, _> = run.iter().map(|it| (it.transfer, it)).collect();
         let account = self.treasury.id;
         let sent_for = |payout: &Payout| {
@@ -724,6 +730,15 @@ impl PayoutWrite<'_> {
             {
                 let lines = self.written_off_lines().await?;
                 self.unlist(&lines, slot, payout.amount);
+            } else if let (None, Some(slot)) = (payout.sequence, payout.resolved_below)
+                && payout.status == PayoutStatus::Confirmed
+                && stored.as_ref().is_none_or(|it| it.status != payout.status)
+            {
+                // These books never had its doubt, but may have the line that it was taken out of.
+                let lines = self.written_off_lines().await?;
+                if lines.iter().any(|line| stands_for(line, slot)) {
+                    self.unlist(&lines, slot, payout.amount);
+                }
             }
             self.save(stored.as_ref(), payout);
         }

@@ -96,6 +96,10 @@ impl Books {
             ));
         }
 
+        // Payments have the network's dates. By a slow clock, a refund would seem to come before what it returns.
+        let db = &mut write.inner.db;
+        let paid = sql::find::<Payment>(db, "invoice", payment.invoice.as_slice()).await?;
+        let not_before = paid.iter().map(|it| it.made_at).max().unwrap_or(0);
         let request = Payout {
             customer: payment.customer,
             payment: Some(payment.id),
@@ -103,7 +107,7 @@ impl Books {
             key_hash: Some(key_hash),
             refundable: Some(Amount(left)),
             requested_by: Some(requested_by.into()),
-            ..Payout::new(id, PayoutKind::Refund, payment.sender, amount, 0)
+            ..Payout::new(id, PayoutKind::Refund, payment.sender, amount, not_before)
         };
         let request = request.warned(warning);
         let lines = write.written_off_lines().await?;

@@ -46,16 +46,18 @@ impl Books {
         let next = write.treasury.next_sequence;
         let top = Row::top(&network);
         let uncounted = closed.iter().chain([&top]).map(|row| write.uncounted(row));
-        let settled: Vec<_> = uncounted.filter(|slots| !slots.is_empty()).collect();
+        let mut settled: Vec<_> = uncounted.filter(|slots| !slots.is_empty()).collect();
         let mut holders = BTreeMap::new();
         for slots in &settled {
             holders.extend(write.by_slot(slots.clone()).await?);
         }
         let mut slots = settled.iter().cloned().flatten();
         let has_gap = slots.any(|slot| slot < next && !holders.contains_key(&slot));
-        let count: u64 = settled.iter().map(|slots| slots.end - slots.start).sum();
-        let has_strangers = (holders.len() as u64) < count;
-        let signed: Vec<_> = holders.into_values().filter(Payout::is_pending).collect();
+        let signed: Vec<_> = holders
+            .values()
+            .filter(|it| it.is_pending())
+            .cloned()
+            .collect();
         let is_unproved =
             |payout: &Payout| payout.is_in_doubt() || payout.problem.as_deref() == Some(UNPROVED);
         if standing.is_current() && !has_gap && !signed.iter().any(is_unproved) {
@@ -78,10 +80,17 @@ impl Books {
             return Err(Error::CatchingUp);
         }
 
+        let mut lines = write
+            .list_again(&mut settled, &holders, network.paid)
+            .await?;
         let sum = network.paid.saturating_sub(write.treasury.spent);
-        let now = write.inner.recording_time().await?;
-        let line = write.list(&settled, sum, now, has_strangers);
-        write.put_in_doubt(&signed, &line).await?;
+        if sum > 0 || lines.is_empty() {
+            let now = write.inner.recording_time().await?;
+            let mut slots = settled.iter().cloned().flatten();
+            let has_strangers = slots.any(|slot| !holders.contains_key(&slot));
+            lines.push(write.list(&settled, sum, now, has_strangers));
+        }
+        write.put_in_doubt(&signed, &lines).await?;
         // Without its receipt, nothing shows that a transfer which no log remembers was made by hand.
         if network.next > write.treasury.remembered_below && !standing.is_keyless() {
             write.note_possible_loss().await?;
@@ -137,15 +146,18 @@ impl PayoutWrite<'_> {
         line
     }
 
-    /// Marks the payouts that were `signed` for the slots of `line`, and the unsigned ones that it may have paid.
-    async fn put_in_doubt(&mut self, signed: &[Payout], line: &Payout) -> Result<(), Error> {
+    /// Marks the payouts that were `signed` for the slots of `lines`, and the unsigned ones that those may have paid.
+    async fn put_in_doubt(&mut self, signed: &[Payout], lines: &[Payout]) -> Result<(), Error> {
         for payout in signed {
             self.save(Some(payout), payout.written_off(self.inner.now));
         }
 
         let clause = format!("WHERE {PENDING}");
         for payout in sql::select::<Payout>(&mut self.inner.db, &clause, &[]).await? {
-            self.doubt_by(line, &payout);
+            let may_have_paid = |line: &&Payout| slot_that_may_pay(line, &payout).is_some();
+            if let Some(line) = lines.iter().rfind(may_have_paid) {
+                self.doubt_by(line, &payout);
+            }
         }
 
         let slots: Vec<_> = signed.iter().flat_map(|payout| payout.sequence).collect();
@@ -214,7 +226,7 @@ fn slot_that_may_pay(line: &Payout, payout: &Payout) -> Option<u64> {
 }
 
 /// The slots whose sum is `line`, lane by lane.
-fn slots_of(line: &Payout) -> impl Iterator<Item = RangeInclusive<u64>> {
+pub(super) fn slots_of(line: &Payout) -> impl Iterator<Item = RangeInclusive<u64>> {
     let slots = |name: &str| {
         let (first, last) = name.split_once(" to ")?;
         Some(first.parse().ok()?..=last.parse().ok()?)

@@ -17,7 +17,7 @@ use axum::{
     http::HeaderMap,
 };
 use lantern_http::has_long_string;
-use lantern_protocol::{Bundle, Receipt, Verify};
+use lantern_protocol::Receipt;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::time::Duration;
@@ -270,18 +270,9 @@ pub async fn take_receipt(State(merchant): Service, caller: Key, body: Bytes) ->
         return Err(Error::Invalid("A string in the body is too long.".into()));
     }
     let Json(receipt) = Json::<Receipt>::from_bytes(&body)?;
-    let bundle = Bundle {
-        inclusions: vec![receipt.inclusion.clone()],
-        certificate: receipt.certificate.clone(),
-    };
-    let bundle = (bundle.verified(merchant.client.network())).or(Err(Error::BadReceipt(
-        "was tampered with, or is from another network",
-    )))?;
-    if receipt.transfer().recipient != merchant.config.account {
-        return Err(Error::BadReceipt("is for a payment to someone else"));
+    if !merchant.count_receipt(&receipt).await? {
+        return Err(Error::CatchingUp);
     }
-
-    merchant.books.record(&[bundle]).await?;
     let id = Payment::id_of(receipt.transfer().slot());
     let payment = merchant.look_up(&id).await?;
 

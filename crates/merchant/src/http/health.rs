@@ -144,6 +144,11 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
             "invoices?held=true",
         ),
         (
+            books.waits_for_owner().await?,
+            "Payouts wait for a payment by hand. Finish it, or run `lantern cancel`, with the leading instance's wallet.",
+            "payouts?pending=true",
+        ),
+        (
             is_stuck("= 'refund'").await?,
             "A refund is stuck.",
             "refunds?pending=true",

@@ -9,7 +9,7 @@ use lantern_merchant::records::Amount;
 use serde_json::json;
 use std::time::Duration;
 
-/// Z1561.
+/// Z1561 and Z1693.
 #[tokio::test]
 async fn a_payment_by_hand_that_is_being_cancelled_is_not_sent() {
     let mut shop = Shop::funded(1_000).await;
@@ -39,10 +39,13 @@ async fn a_payment_by_hand_that_is_being_cancelled_is_not_sent() {
     let path = shop.withdraw("w", 100).await;
     shop.linger().await;
     assert_eq!(shop.count("/v1/payouts?status=signed").await, 0);
+    let is_named = async || shop.text("/health").await.contains("lantern cancel");
+    eventually(async || is_named().await.then_some(())).await;
 
     shop.committee.certify(by_hand, now());
     shop.committee.holds_transfers.send_replace(false);
     shop.once(&path, "status", "confirmed").await;
+    assert!(!is_named().await);
 }
 
 /// U30.
@@ -101,4 +104,25 @@ async fn a_service_without_the_key_gives_the_same_deposit_links_from_its_setting
     std::fs::remove_dir_all(shop.config.send_logs.as_ref().unwrap()).unwrap();
     shop.start().await;
     assert_eq!(link(&shop).await, before);
+}
+
+/// Z1691.
+#[tokio::test]
+async fn a_daily_limit_counts_what_was_paid_before_it_was_set() {
+    let in_files = Shop::funded(10_000).await;
+    let in_table = Shop::moved_to_a_table(Shop::funded(10_000)).await;
+    for mut shop in [in_files].into_iter().chain(in_table) {
+        for limit in [1_000, 2_000] {
+            shop.paid(&format!("before {limit}"), 900).await;
+            shop.stop().await;
+            shop.execute("UPDATE treasury SET day = day - 1").await;
+            shop.config.limits.per_day = Some(Amount(limit));
+            shop.start().await;
+            let over = shop.withdraw(&format!("over {limit}"), 101).await;
+            assert_eq!(shop.get(&over).await["status"], "awaiting_approval");
+            shop.paid(&format!("the rest of {limit}"), 100).await;
+            shop.config.limits.per_day = None;
+            shop.restart().await;
+        }
+    }
 }

@@ -130,3 +130,30 @@ async fn a_small_late_payment_that_is_no_dust_goes_back() {
     );
     shop.invoice_once(&id, "refunded", "1000").await;
 }
+
+/// Z1694.
+#[tokio::test]
+async fn late_money_that_the_shop_has_chosen_to_keep_does_not_go_back() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.refund_late = true;
+    shop.restart().await;
+    shop.linger().await;
+    let backup = shop.back_up().await;
+    let pay_late = async |shop: &Shop, amount: u64, verbs: &[&str]| {
+        let id = shop.invoice(900).await;
+        let late = crate::gateway::now() + 3_600_000;
+        shop.show(&shop.committee.certify(shop.transfer(&id, amount), late));
+        shop.invoice_once(&id, "exception", "late").await;
+        for verb in verbs {
+            let path = format!("/v1/invoices/{id}/{verb}");
+            shop.insist(&path, "k", serde_json::json!({})).await;
+        }
+        id
+    };
+    pay_late(&shop, 450, &["dismiss", "cancel"]).await;
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    let other = pay_late(&shop, 300, &["cancel"]).await;
+    shop.invoice_once(&other, "refunded", "300").await;
+    assert_eq!(shop.sent(), [300]);
+}

@@ -221,3 +221,20 @@ async fn events_are_listed_from_the_newest_and_up_to_a_limit() {
         all[..1]
     );
 }
+
+/// Z1685. To this service, the network's clocks are ten minutes ahead.
+#[tokio::test]
+async fn a_slow_clock_does_not_make_a_refunded_double_payment_owed_again() {
+    let shop = Shop::open().await;
+    let id = shop.invoice(3_600).await;
+    for ahead in [600_000, 601_000] {
+        let transfer = shop.transfer(&id, 1_000);
+        shop.show(&shop.committee.certify(transfer, now() + ahead));
+    }
+    shop.invoice_once(&id, "received", "2000").await;
+    assert_eq!(shop.count("/v1/invoices?attention=true").await, 1);
+    let terms = json!({"payment": shop.payment_of(&id).await});
+    shop.insist("/v1/refunds", "r", terms).await;
+    shop.invoice_once(&id, "refunded", "1000").await;
+    assert_eq!(shop.count("/v1/invoices?attention=true").await, 0);
+}

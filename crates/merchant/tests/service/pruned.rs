@@ -520,3 +520,73 @@ async fn a_request_that_first_comes_after_a_write_off_is_not_paid_again() {
     );
     assert_eq!(shop.sent(), [100, 50]);
 }
+
+/// Has 0.70 leave by hand while the service is stopped, and its receipt pruned.
+async fn pay_by_hand_unseen(shop: &mut Shop) {
+    shop.stop().await;
+    let by_hand = Transfer {
+        sender: shop.config.account,
+        sequence: 0,
+        ..to_another(shop.transfer(NO_REFERENCE, 70))
+    };
+    shop.committee.certify(by_hand, now());
+    prune_first_slot(shop);
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
+}
+
+/// Z1686. No feed ever shows the sale.
+#[tokio::test]
+async fn a_sale_that_awaits_a_write_off_keeps_its_receipt() {
+    let mut shop = Shop::funded(1_000).await;
+    let id = shop.invoice(900).await;
+    pay_by_hand_unseen(&mut shop).await;
+    let receipt = shop.committee.certify(shop.transfer(&id, 1_000), now());
+    shop.reboot().await;
+    shop.treasury_once("learning").await;
+    let answer = shop.post("/v1/receipts", "k", json!(receipt)).await;
+    assert_eq!(answer["code"], "catching_up");
+
+    shop.restart().await;
+    write_off(&shop).await;
+    shop.invoice_once(&id, "status", "paid").await;
+    shop.assert_balanced().await;
+}
+
+/// Z1687 to Z1689. One backup is from after the write-off, and one from before.
+#[tokio::test]
+async fn a_restore_keeps_the_sum_the_date_and_the_closing_of_a_line() {
+    let in_files = Shop::funded(1_000).await;
+    let in_table = Shop::moved_to_a_table(Shop::funded(1_000)).await;
+    for mut shop in [in_files].into_iter().chain(in_table) {
+        let approver = shop.add_key("finance", &[Scope::Approve]).await;
+        let lines = async |shop: &Shop| {
+            let path = "/v1/payouts?kind=written_off";
+            let mut lines = eventually(async || shop.get(path).await.as_array().cloned()).await;
+            lines.iter_mut().for_each(|it| it["position"] = json!(0));
+            lines
+        };
+        let earlier = shop.back_up().await;
+        pay_by_hand_unseen(&mut shop).await;
+        shop.start().await;
+        write_off(&shop).await;
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        let later = shop.back_up().await;
+        resolve(&shop, &approver, &shop.withdraw("old", 40).await, true).await;
+        let line = crate::shop::path_of(&lines(&shop).await[0]);
+        resolve(&shop, &approver, &line, false).await;
+        shop.paid("new", 10).await;
+        let before = lines(&shop).await;
+        assert_eq!(before[0]["amount"], "30");
+
+        for backup in [later, earlier] {
+            shop.go_back_to(backup).await;
+            shop.start().await;
+            write_off_again(&shop).await;
+            assert_eq!(lines(&shop).await, before);
+            shop.assert_balanced().await;
+        }
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        shop.paid("newer", 20).await;
+        assert_eq!(shop.sent(), [70, 10, 20]);
+    }
+}

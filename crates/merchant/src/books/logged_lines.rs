@@ -1,0 +1,93 @@
+//! The lines of write-offs, as a send log has them.
+//!
+//! Restored books do not take a line from the log, since they may yet find its receipts. They only note it. If its slots are
+//! written off again, it comes back with its date, and closed if a second key had closed it.
+
+use super::{
+    lane_notes::{note, store},
+    payouts::PayoutWrite,
+    write_off::{slots_of, stands_for},
+};
+use crate::{Error, Payout, PayoutKind};
+use std::{collections::BTreeMap, ops::Range};
+
+/// The name of those notes among the cursors.
+const NAME: &str = "logged lines";
+
+/// `line`, closed if `other` is.
+fn closed_as(line: &Payout, other: &Payout) -> Payout {
+    Payout {
+        vouched_as: line.vouched_as.or(other.vouched_as),
+        vouched_by: line.vouched_by.clone().or(other.vouched_by.clone()),
+        ..line.clone()
+    }
+}
+
+/// `settled` without the slots of `line`, if it has them all.
+fn without(settled: &[Range<u64>], line: &Payout) -> Option<Vec<Range<u64>>> {
+    let mut rest = settled.to_vec();
+    for (first, last) in slots_of(line).map(|slots| slots.into_inner()) {
+        let has_them = |it: &Range<u64>| it.start <= first && last < it.end;
+        let index = rest.iter().position(has_them)?;
+        let Range { start, end } = rest[index];
+        rest.splice(index..=index, [start..first, last + 1..end]);
+    }
+    rest.retain(|slots| !slots.is_empty());
+    Some(rest)
+}
+
+impl PayoutWrite<'_> {
+    /// Notes the lines among `logged`, and closes the books' own where those are closed.
+    pub(super) async fn recall_lines(&mut self, logged: &[Payout]) -> Result<(), Error> {
+        let is_line = |it: &&Payout| it.kind == PayoutKind::WrittenOff && slots_of(it).count() > 0;
+        let logged = Vec::from_iter(logged.iter().filter(is_line));
+        if logged.is_empty() {
+            return Ok(());
+        }
+        let mut noted: Vec<Payout> = note(&mut self.inner.db, NAME).await?;
+        for line in logged {
+            match noted.iter_mut().find(|it| it.id == line.id) {
+                Some(known) => {
+                    *known = closed_as(known, line);
+                    known.amount = known.amount.min(line.amount);
+                }
+                None => noted.push(line.clone()),
+            }
+        }
+        for stored in self.written_off_lines().await? {
+            let closes_it = |it: &&Payout| it.id == stored.id && it.vouched_as.is_some();
+            if let Some(closed) = noted
+                .iter()
+                .find(closes_it)
+                .filter(|_| stored.is_open_line())
+            {
+                self.save(Some(&stored), closed_as(&stored, closed));
+            }
+        }
+        store(&mut self.inner.db, NAME, &noted).await
+    }
+
+    /// Records again the noted lines whose slots are all among `settled`, and takes those out of it. `holders` are the payouts
+    /// that have some of the slots, and the account has `paid` so much in all.
+    pub(super) async fn list_again(
+        &mut self,
+        settled: &mut Vec<Range<u64>>,
+        holders: &BTreeMap<u64, Payout>,
+        paid: u128,
+    ) -> Result<Vec<Payout>, Error> {
+        let mut lines = Vec::new();
+        for mut line in note::<Vec<Payout>>(&mut self.inner.db, NAME).await? {
+            // A receipt that was found since has counted a part of its sum.
+            let is_outdated = (holders.iter())
+                .any(|(&slot, it)| it.confirmed_at > line.confirmed_at && stands_for(&line, slot));
+            let fits = self.treasury.spent + u128::from(line.amount) <= paid;
+            if let Some(rest) = without(settled, &line).filter(|_| fits && !is_outdated) {
+                *settled = rest;
+                line.position = u64::MAX;
+                self.save(None, line.clone());
+                lines.push(line);
+            }
+        }
+        Ok(lines)
+    }
+}

@@ -1,0 +1,13 @@
+# Z1692: Books that lack a payment give no statement after the upgrade
+
+> 2027-01-09, `d4ce3c25`. Rank 3. **Open.**
+
+**Found by** a model, as a tester of the merchant fixes that followed `d4ce3c25`.
+
+**How it showed.** `619b9194` gave a period that had ended before the missing payment was made. After the upgrade, every period gets `catching_up`. By the code, that lasts until the payment is found or given up, and spares `dated=recorded`.
+
+**Cause.** The fix of H7 gives only periods that ended before the books were last whole. Older books did not keep that time.
+
+**Fix.** None yet. The time of the oldest record was rejected as a floor, since the missing payment may be the shop's first.
+
+**Test.** [`z1692_upgrade_refuses_old_statements.py`](../../check/open-bugs/services/z1692_upgrade_refuses_old_statements.py) shows it. It needs a build of `619b9194`, so it is played by hand.
