@@ -18,3 +18,9 @@ To believe such a row would bring back Z400, U3 and W30a, which spend money twic
 ## Tests
 
 `a_switchover_that_loses_nothing_stops_no_payment_beside_a_dark_validator`, in `traps/rivals.rs`, is expected to fail. It first shows the way out.
+
+## The outside check
+
+It has no act that promotes a replica. Its timetable with `-anchor` and seed 1510 was run twice, on debug builds and four cores.
+The first run, before the fixes of Z1670 to Z1678, **failed** `D6/hung` twice: a wallet's transfer did not reach the gateway that was to sit on it within the command's 4 s. Other tests ran on those cores at both moments, but that is not shown to be the cause.
+The second, after those fixes and with the cores nearly to itself, passed. In both, the only other checks to break were the two that are excused.

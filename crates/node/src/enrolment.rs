@@ -217,7 +217,7 @@ fn end_unless_damaged(store: &Store) -> Result<Option<Position>, Error> {
     }
 }
 
-fn end_of(log: &Log) -> Result<Position, lantern_store::Error> {
+pub(crate) fn end_of(log: &Log) -> Result<Position, lantern_store::Error> {
     let mut failure = Ok(());
     let latest_first = log.reader().held().rev().map_while(|index| {
         let bytes = log.reader().read(index..index + 1);

@@ -379,6 +379,24 @@ async fn a_store_that_has_accepted_a_loss_is_not_trusted_as_after_a_reboot() {
     cluster.succeeds(1, "trust", "count its own disk");
 }
 
+/// Bug Z1510.
+#[tokio::test]
+async fn an_accepted_loss_can_be_trusted_with_no_reboot() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&[0, 3]);
+    cluster.succeeds(0, "recover", "");
+    cluster.start(0, "");
+    cluster.is_unready_for(0, "recovering").await;
+    cluster.signal(0, rustix::process::Signal::TERM);
+    eventually("its end", async || cluster.exit(0)).await;
+
+    cluster.succeeds(0, "recover --accept-loss", "");
+    cluster.refuses(0, "trust", "has accepted a loss");
+    cluster.succeeds(0, "trust --despite-loss", "count its own disk");
+    cluster.restart(&[0]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
+}
+
 /// What is left of bug Z1446: the table is not in the place that the key's id names, as in another cluster.
 #[tokio::test]
 #[should_panic(expected = "is not the one that this key was enrolled in")]
