@@ -1538,7 +1538,7 @@ Nobody else has checked this model's own changes, which are those marked as rest
 
 ## The fixes after `d4ce3c25`
 
-A model that wrote none of these changes read every older test, harness, oracle and planted bug that they changed or deleted, up to `7e16f460`. It ran planted bugs, and none of the testers' scripts. The verdicts are model-labelled.
+A model that wrote none of these changes read every older test, harness, oracle and planted bug that they changed or deleted, up to `de21abd3`. It ran planted bugs, and none of the testers' scripts. The verdicts are model-labelled.
 Nothing in `scenarios/` changed.
 
 | Change | Verdict |
