@@ -29,6 +29,7 @@ Each row ran once, and the trials were stopped early. `.` is a checkpoint, `-` a
 | **The price, no repeats, and the limited pause** (kept) | `!!!!-.-!` | 6, and a read in 56 s |
 
 A price on signatures also falls on honest finishing. Liars could hold four places. A pause with no limit could stop catching up for good. The change to collectors would touch networks with no gate, and had only this one run.
+Two small variations on the kept rules finished 8 and 9 payments: a pause of 2 s, and no urgent polls during it. Each ran once, and that is too near the limit to show a cure, so neither was kept.
 
 **What is left.** The test still fails, with 6 payments. Even one entry a turn at each validator takes 77% of this processor, and polls take over 21%. So payments finish mostly while the gate is shut. The cure that we expect is to read votes and signatures ahead of fetched entries.
 A lead: once a checkpoint is three turns overdue, collectors' certificates pay their whole size. In the trials validator 0 then turned away 200 to 400 entries in a turn, where it had been 30.
