@@ -236,6 +236,9 @@ impl Lookups {
                 return true;
             };
 
+            if result.is_ok() {
+                self.doubted.remove(&lookup.slot);
+            }
             if result == Err(Code::ReceiptExpired)
                 && let Some(since) = lookup.doubted_since(context, &mut self.doubted)
             {

@@ -248,17 +248,16 @@ impl Peers {
         able.count() >= self.quorum
     }
 
-    /// A validator whose clock is far from ours, or whose disk is full, answers reads but turns every batch down.
     fn can_vote(&self, peer: &Peer, now: Instant) -> bool {
-        peer.is_serving(now)
-            && self.clock_offsets.contains(&peer.clock_offset)
-            && (peer.status.as_ref()).is_none_or(|status| status.phase != Phase::Full)
-            && !peer.withholds_votes(now)
+        peer.is_fit(now, &self.clock_offsets) && !peer.withholds_votes(now)
     }
 
-    /// Those that say that they hold locks, and hear too few peers to finish them.
+    /// Those that say that they hold locks, and hear too few peers to finish them. Any that cannot vote may be among those.
     pub fn stranded(&self, now: Instant) -> Vec<ValidatorId> {
-        let is_stranded = |it: &Status| it.locked > 0 && usize::from(it.peers) + 1 < self.quorum;
+        let heard = || self.peers.iter().filter(|peer| peer.is_reachable(now));
+        let unable = heard().filter(|peer| !self.can_vote(peer, now)).count();
+        let enough = heard().count().clamp(self.quorum, self.quorum + unable);
+        let is_stranded = |it: &Status| it.locked > 0 && usize::from(it.peers) + 1 < enough;
         let mut voting = self.voting(now);
         voting.retain(|&id| self.peer(id).status.as_ref().is_some_and(is_stranded));
         voting
@@ -375,6 +374,10 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(usize::from(from)) else {
             return false;
         };
+        if !peer.is_fit(now, &self.clock_offsets) {
+            // That explains the votes that it has not given. If it has mended, we may have no batch to find that out with.
+            peer.unvoted = None;
+        }
         peer.heard = Some(now);
         if matches!(reply, Reply::Vote { .. } | Reply::Status(_)) {
             peer.served = now;
@@ -539,6 +542,13 @@ impl Peer {
                 .status
                 .as_ref()
                 .is_some_and(|status| matches!(status.phase, Phase::Voting | Phase::Full))
+    }
+
+    /// A validator whose clock is far from ours, or whose disk is full, answers reads but turns every batch down.
+    fn is_fit(&self, now: Instant, clock_offsets: &Range<i64>) -> bool {
+        self.is_serving(now)
+            && clock_offsets.contains(&self.clock_offset)
+            && (self.status.as_ref()).is_none_or(|status| status.phase != Phase::Full)
     }
 
     fn has_refused(&self, now: Instant) -> bool {

@@ -360,14 +360,14 @@ impl Round {
         ended.iter().map(|run| self.failure(context, run)).collect()
     }
 
-    /// Whether over `f` have refused `run`, and a quorum has not, but soon may.
+    /// Whether over `f` have refused `run`, and a quorum has not, or not for one reason, but soon may.
     fn may_be_explained(&self, context: &Context, run: &OpenRun, possible_votes: usize) -> bool {
-        let (refused, quorum) = (
-            self.tally.refused(run.uncovered.start),
-            context.network.quorum(),
-        );
-        (context.network.faults() + 1..quorum).contains(&refused)
-            && refused + possible_votes - self.tally.votes() >= quorum
+        let (leaf, quorum) = (run.uncovered.start, context.network.quorum());
+        let may_reach_quorum =
+            |count| count < quorum && count + possible_votes >= quorum + self.tally.votes();
+        let refused = self.tally.refused(leaf);
+        refused > context.network.faults()
+            && (may_reach_quorum(refused) || may_reach_quorum(self.tally.refused_alike(leaf)))
             && self.quorum_at.is_some_and(|at| context.now < at + PROMPT)
     }
 

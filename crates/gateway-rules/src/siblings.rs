@@ -154,6 +154,10 @@ pub struct Siblings {
     counted_until: Instant,
     homes: Homes,
     is_passing: bool,
+    /// Whether we were cut off when we last passed senders.
+    was_cut_off: bool,
+    /// As in [`Self::is_stalled`].
+    stalled: Vec<SiblingId>,
 }
 
 impl Siblings {
@@ -169,6 +173,8 @@ impl Siblings {
             counted_until: Instant::ZERO,
             homes: vec![(None, salt)],
             is_passing: false,
+            was_cut_off: false,
+            stalled: Vec::new(),
         }
     }
 
@@ -212,6 +218,11 @@ impl Siblings {
     /// How many gateways would share a backlog, this one included unless it is cut off.
     pub fn homes(&self) -> usize {
         self.homes.len()
+    }
+
+    /// Whether it has no quorum, while we have links to one and are no longer cut off. What it has of ours is better tried here.
+    pub fn is_stalled(&self, sibling: SiblingId) -> bool {
+        self.stalled.contains(&sibling)
     }
 
     pub fn can_be_home(&self, sibling: SiblingId) -> bool {
@@ -339,8 +350,17 @@ impl Siblings {
             .filter(|(_, status)| !status.is_cut_off);
         let homes: Homes = able.map(|(home, status)| (home, status.salt)).collect();
         let is_passing = is_cut_off || is_backlog;
+        if is_passing {
+            self.was_cut_off = is_cut_off;
+        }
+        let may_do_better = self.was_cut_off && !is_passing && peers.has_quorum();
+        let stalled: Vec<_> = (0..self.all.len())
+            .filter(|&id| may_do_better && !self.all[id].status.has_quorum)
+            .collect();
 
-        let has_changed = homes != self.homes || (is_passing && !self.is_passing);
+        let has_changed =
+            homes != self.homes || stalled != self.stalled || (is_passing && !self.is_passing);
+        self.stalled = stalled;
         self.homes = homes;
         self.is_passing = is_passing;
         has_changed

@@ -72,16 +72,29 @@ impl Tally {
     /// Whether a quorum's votes stop at `leaf` for lack of money, or of the recipient's account. Those are never
     /// taken back, so a validator that had once accepted the transfer would not say that.
     pub fn is_unlocked(&self, leaf: usize) -> bool {
+        self.lacks(leaf) >= self.quorum
+    }
+
+    fn lacks(&self, leaf: usize) -> usize {
         let lacks = |(_, why): &(_, &VoteRefusal)| {
             matches!(why, VoteRefusal::Unfunded { .. } | VoteRefusal::Unopened)
         };
-        self.refusals(leaf).filter(lacks).count() >= self.quorum
+        self.refusals(leaf).filter(lacks).count()
     }
 
     /// Whether a quorum's votes refuse the run that begins at `leaf`, since its predecessor has not settled.
     pub fn follows_a_gap(&self, leaf: usize) -> bool {
+        self.gaps(leaf) >= self.quorum
+    }
+
+    /// The most votes that count towards either [`Self::is_unlocked`] or [`Self::follows_a_gap`].
+    pub fn refused_alike(&self, leaf: usize) -> usize {
+        self.lacks(leaf).max(self.gaps(leaf))
+    }
+
+    fn gaps(&self, leaf: usize) -> usize {
         let is_gap = |(_, why): &(_, &VoteRefusal)| matches!(why, VoteRefusal::Gap { .. });
-        self.refusals(leaf).filter(is_gap).count() >= self.quorum
+        self.refusals(leaf).filter(is_gap).count()
     }
 
     pub fn is_covered(&self, leaf: usize) -> bool {

@@ -125,13 +125,14 @@ fn may_be_certified(replica: &Replica, slot: Slot) -> bool {
 }
 
 pub(super) fn on_receipt(
-    replica: &Replica,
+    replica: &mut Replica,
     net: &mut Net,
     to: Return,
     slot: Slot,
 ) -> Result<(), RequestError> {
     let safety = replica.safety();
     if slot.sequence >= safety.ledger().next(&slot.lane()) {
+        replica.retry_opening(slot.lane());
         return Err(match may_be_certified(replica, slot) {
             true => RequestError::Busy,
             false => RequestError::Unsettled,

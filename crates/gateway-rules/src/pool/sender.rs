@@ -246,10 +246,12 @@ impl Sender {
             .for_each(|pooled| pooled.sendings.add());
     }
 
-    /// Whether it queues here although its home is elsewhere, or is away at a sibling that is gone or has lost it.
+    /// Whether it queues here although its home is elsewhere, or is away at a sibling that is gone, is stalled or has lost it.
     pub fn is_misplaced(&self, context: &Context) -> bool {
         match self.state {
-            State::Away { home, end } => end == 0 || !context.siblings.can_be_home(home),
+            State::Away { home, end } => {
+                end == 0 || !context.siblings.can_be_home(home) || context.siblings.is_stalled(home)
+            }
             State::Queued => {
                 self.sent.is_none()
                     && context.siblings.home(&self.address.owner).is_some()

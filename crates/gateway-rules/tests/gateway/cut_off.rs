@@ -99,3 +99,85 @@ fn a_validator_that_holds_locks_and_reaches_too_few_peers_is_offered_a_relay() {
     let offered = std::collections::BTreeSet::from_iter(offers.flat_map(|(to, _)| to.to_vec()));
     assert_eq!(offered, [0].into());
 }
+
+/// Bug Z1702. The second holder hears all that the gateway does, so a relay would bring it nothing.
+#[test]
+fn a_holder_that_hears_a_quorum_of_which_one_cannot_vote_is_offered_a_relay() {
+    for unfit in UNFIT {
+        let mut world = World::new(4, 20);
+        unfit(&mut world.validators[2]);
+        for (validator, status) in world.validators.iter_mut().zip([(1, 2), (1, 3)]) {
+            (validator.locked, validator.peers) = status;
+        }
+        world.run(3_000);
+        let is_offered = |id| {
+            (world.requests())
+                .any(|(to, it)| matches!(it, Request::OfferToRelay(_)) && to.contains(&id))
+        };
+        assert_eq!([0, 1].map(is_offered), [true, false]);
+    }
+}
+
+/// The first gateway needs validator 0, which was `unfit` for so long that a payment went through the second. It has mended.
+fn mended(unfit: fn(&mut Scripted)) -> World {
+    let settings = Settings {
+        siblings: 1,
+        ..Settings::default()
+    };
+    let mut world = World::with_settings(4, 20, settings);
+    set_links(&mut world, 0..1, 3..4, false);
+    set_links(&mut world, 1..2, 0..4, false);
+    unfit(&mut world.validators[0]);
+    world.run(2_000);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
+    world.run(22_000);
+    set_links(&mut world, 1..2, 0..4, true);
+    world.run(3_000);
+    world.submit(0, 1, vec![world.transfer(4, 0, 2, 1)]);
+    world.run(1_000);
+    assert_eq!(world.confirmed.len(), 1);
+    (world.validators[0].role, world.validators[0].clock) = (Role::Honest, 0);
+    world.run(2_000);
+    world
+}
+
+/// Bug Z1704.
+#[test]
+fn a_validator_whose_clock_is_mended_counts_again_at_once() {
+    assert!(!mended(UNFIT[2]).gateways[0].is_cut_off());
+}
+
+/// Bug Z1704. Nothing but a vote would show that this validator has mended.
+#[test]
+fn a_sender_comes_back_from_a_home_that_has_lost_its_quorum() {
+    let mut world = mended(|it| it.role = Role::Busy);
+    set_links(&mut world, 1..2, 0..4, false);
+    let paid = world.transfer(3, 0, 2, 1);
+    world.submit(0, 1, vec![paid]);
+    world.run(3_000);
+    assert!(world.confirmed.iter().any(|it| it.0 == paid.transfer));
+}
+
+/// Bug Z1705. Each further sibling that lacks the same link would add a round.
+#[test]
+#[should_panic(expected = "it sat out two rounds")]
+fn a_gateway_that_needs_a_vote_which_never_comes_soon_pays_through_its_sibling() {
+    let settings = Settings {
+        siblings: 1,
+        ..Settings::default()
+    };
+    let mut world = World::with_settings(4, 20, settings);
+    world.cast(0..1, Role::Selective);
+    set_links(&mut world, 0..1, 3..4, false);
+    world.run(4_000);
+    let began = world.now;
+    while world.confirmed.is_empty() {
+        assert!(world.now < began + 60_000, "it is never paid");
+        if world.unanswered.is_empty() {
+            world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
+        }
+        world.run(500);
+    }
+    let took = world.now - began;
+    assert!(took < 12_000, "it sat out two rounds: {took} ms");
+}

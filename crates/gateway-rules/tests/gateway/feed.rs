@@ -1743,3 +1743,20 @@ fn a_subscription_that_cannot_begin_is_refused() {
     assert_eq!(events(&world, 1).count(), 0);
     assert_none_missed(&world, &[2]);
 }
+
+/// Bug Z1703. An older gateway writes the cursor back without the zero before an incarnation.
+#[test]
+#[should_panic(expected = "the archive was not read")]
+fn after_a_gap_an_archive_is_still_read_with_a_cursor_from_an_older_gateway() {
+    let mut world = archive_away();
+    subscribe(&mut world, 0, 1, Some("oldest"));
+    world.run(15_000);
+    world.input(0, Input::Unsubscribe(1));
+    let unmarked = cursor(&world, 1).replace(".00.", ".0.");
+    subscribe(&mut world, 1, 1, Some(&unmarked));
+    world.run(15_000);
+
+    world.cast(3..4, Role::Honest);
+    world.run(15_000);
+    assert_eq!(amounts(&world, 1).len(), 20, "the archive was not read");
+}

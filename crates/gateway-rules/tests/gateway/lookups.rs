@@ -78,3 +78,14 @@ fn a_transfer_that_is_sent_again_has_its_outcome_well_within_the_bound() {
     }
     assert_eq!(world.codes(), [Code::Pending, Code::ReceiptExpired]);
 }
+
+/// Bug Z1700.
+#[test]
+fn an_archive_that_has_shown_the_receipt_is_waited_for_anew() {
+    let (mut world, paid) = archived();
+    for _ in 0..2 {
+        world.stall(3, 2_000);
+        assert_eq!(look_up(&mut world, paid), Ok(()));
+        world.run(61_000);
+    }
+}

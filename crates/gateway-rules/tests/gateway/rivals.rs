@@ -343,3 +343,26 @@ fn a_restart_does_not_free_the_slot() {
     world.run(5_000);
     assert!(!was_sent(&world, &rival), "the rival was forwarded");
 }
+
+/// Bug Z1706. The laggard's refusal always comes before the last for lack of money.
+#[test]
+fn a_laggard_that_refuses_for_a_gap_does_not_make_an_unfunded_transfer_keep_its_slot() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::Deaf);
+    world.round_trips[3] = 300;
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
+    world.run(2_000);
+    assert!(world.confirmed.pop().is_some());
+
+    let [unfunded, sound] = [u64::MAX / 2, 1].map(|amount| world.transfer(1, 1, 2, amount));
+    world.cast(2..4, Role::Dark);
+    world.submit(0, 1, vec![unfunded]);
+    assert_eq!(await_answer(&mut world), Code::Pending);
+    world.cast(2..4, Role::Honest);
+    world.submit(0, 1, vec![unfunded]);
+    assert_eq!(await_answer(&mut world), Code::InsufficientFunds);
+
+    world.submit(0, 1, vec![sound]);
+    world.run(2_000);
+    assert_eq!(world.confirmed[0].0, sound.transfer);
+}

@@ -227,6 +227,7 @@ impl Waits {
                         left += 1;
                         continue;
                     }
+                    replica.retry_opening(slot.lane());
                     wait.skipped_through = self.last;
                 } else if may_be_certified(replica, &slot.lane()) {
                     return None;

@@ -13,7 +13,7 @@
 //! since no single transfer shows what a peer's locks add up to. It pays only its owner, so it flags nobody else's reads.
 
 use super::{Contest, Replica};
-use crate::{disk::DiskPressure, event::Event};
+use crate::{disk::DiskPressure, event::Event, tuning::finish::PROBE_AFTER};
 use lantern_protocol::{
     Blocked, Equivocation, Lane, MAX_BATCH, SignedBatch, SignedTransfer, Transfer,
     wire::VoteRefusal,
@@ -115,6 +115,15 @@ impl Replica {
         lock.is_some_and(|lock| {
             lock.has_more || (lock.candidates()).any(|one| self.safety.can_open(&one.transfer))
         })
+    }
+
+    /// Someone asks about `lane`. If nothing is known against its opening, that is tried again, since whoever refused it may
+    /// only have lagged.
+    pub fn retry_opening(&mut self, lane: Lane) {
+        if self.may_open(&lane) && self.findings(&lane).next().is_none() {
+            self.overdue
+                .bring_forward(lane, PROBE_AFTER + self.queue_delay);
+        }
     }
 
     /// The proof that `sender` equivocated, if that slot has not settled.

@@ -318,6 +318,15 @@ impl Overdue {
         }
     }
 
+    /// Brings the account's next try forward to `least_wait` after its last. It keeps its line.
+    pub(super) fn bring_forward(&mut self, sender: Lane, least_wait: Duration) {
+        if let Some(account) = self.accounts.get(&sender)
+            && let Some(due) = account.due
+        {
+            self.reschedule(sender, account.line, due.min(account.soonest(least_wait)));
+        }
+    }
+
     /// Ends the backoff of all that is due `by` a time and ought to settle. Each is due `least_wait` after its last try.
     pub fn wake(&mut self, by: Instant, least_wait: Duration) {
         let resting = self.resting.range(..=(by, LAST_LANE));

@@ -1,6 +1,7 @@
 //! Z1016. An outage does not use up the first try of a lock that may never settle.
 
 use super::*;
+use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 
 /// Every validator votes for `signed` just as an outage begins, and refuses its `rival`. Nobody is shown the certificate.
 fn certify_into_outage(
@@ -40,4 +41,64 @@ fn and_a_certified_payment_whose_rival_all_refused() {
 
     let mut unread = certify_into_outage(70_000, rivals);
     assert!(unread.run_until(10_000, |cluster| cluster.account(0, SHOP).balance == 15));
+}
+
+/// Answers its peers, and until this time gets none of their answers.
+struct CannotDial(Box<dyn Machine>, u64);
+
+impl Machine for CannotDial {
+    fn handle(&mut self, now: Time, input: Input) {
+        if now.steady >= self.1 || !matches!(input, Input::Reply(..)) {
+            self.0.handle(now, input);
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.0.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+/// The shop's opening is certified and withheld. For 70 s validator 2 refuses it, since it lacks the payment that funds it.
+fn certify_past_a_laggard() -> (Cluster, SignedTransfer) {
+    let mut cluster = silent();
+    let until = cluster.time(2).steady + 75_000;
+    cluster.wrap(2, |inner| Box::new(CannotDial(inner, until)));
+    let funding = cluster.founding.transfer(ALICE, 0, SHOP, 500);
+    let funded = pocket(&mut cluster, &[funding], &[0, 1]);
+    for id in [0, 1] {
+        cluster.deliver(id, funded.clone()).unwrap();
+    }
+    let opening = cluster.founding.opening(SHOP, 1, 35);
+    pocket(&mut cluster, &[opening], &[0, 1]);
+    cluster.run(70_000);
+    assert_eq!(cluster.account(2, SHOP).balance, RESERVE);
+    cluster.run(5_000);
+    cluster.deliver(2, funded).unwrap();
+    (cluster, opening)
+}
+
+/// Bug Z1701.
+#[test]
+fn a_read_or_a_lookup_ends_the_backoff_of_an_opening() {
+    for is_read in [true, false] {
+        let (mut cluster, opening) = certify_past_a_laggard();
+        if is_read {
+            cluster.read(SHOP, HONEST);
+        } else {
+            cluster.ask(0, Request::Receipt(opening.transfer.slot()));
+        }
+        assert!(cluster.run_until(5_000, |cluster| rows(cluster, 0).len() == 5));
+    }
+}
+
+/// What is left of Z1701.
+#[test]
+#[should_panic(expected = "the read passed over it")]
+fn the_first_read_after_a_voter_has_caught_up_counts_a_certified_opening() {
+    let (mut cluster, _) = certify_past_a_laggard();
+    assert!(!read(&mut cluster, SHOP).1, "the read passed over it");
 }
