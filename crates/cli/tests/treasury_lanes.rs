@@ -424,6 +424,7 @@ fn twins_on_one_table_thaw_at_once_and_pay_each_request_once() {
         eventually("it is held", || {
             exchange.get("treasury")["held"][0]["payouts"] == json!([held])
         });
+        exchange.post(&format!("payouts/{held}/dismiss"), "k", json!({}));
         exchange.assert_paid_and_balanced(300);
         exchange.once("treasury", "lane", 1.into());
     }
