@@ -511,10 +511,16 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U30](U30-two-limits-around-midnight.md) | 2 | A stolen key could take two days' limits around midnight | Fixed |
 | [U34](U34-answers-held-in-the-kernel.md) | 3 | Strangers hold a validator's answers in the kernel | Partly fixed |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
-| [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Open |
+| [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Partly fixed |
 | [U53](U53-the-shops-guide-failed.md) | 3 | The shop's guide failed on a real network | Fixed |
+| [U55](U55-planted-bugs-that-no-attack-catches.md) | 3 | No scripted attack caught four planted bugs | Fixed |
+| [U56](U56-planted-bugs-that-escape.md) | 3 | Planted bugs escaped the tests that name them | Partly fixed |
 | [U57](U57-three-flaky-tests.md) | 1 | Three tests failed on a busy machine | Fixed |
+| [U58](U58-the-lab-hides-a-failure-to-finish.md) | 3 | The lab could hide a failure to finish | Partly fixed |
+| [U60](U60-the-outside-check-excuses-too-much.md) | 3 | The outside check excused more than was proved | Partly fixed |
 | [U63](U63-the-siege-of-a-hundred.md) | 3 | The simulator's siege of 100 validators fails | Partly fixed |
+| [U64](U64-tests-that-were-left-weaker.md) | 3 | Tests were weakened, and left so | Partly fixed |
+| [U65](U65-guards-with-no-test.md) | 3 | Some fixes and guards had no test | Partly fixed |
 | [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
 | [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | Partly fixed |
 | [V1b](V1b-eighteen-old-disks.md) | 1 | Among 100 validators, 18 old disks were enough to spend twice | Fixed |
@@ -667,6 +673,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1453](Z1453-a-password-with-a-slash-was-printed.md) | 3 | A password that began with a slash was printed | Fixed |
 | [Z1454](Z1454-none-is-a-folder-after-going-back.md) | 3 | After going back, `vault = "none"` was a folder | Fixed |
 | [Z1455](Z1455-roots-lock-stops-the-service.md) | 3 | Root's lock file kept the merchant service from starting | Fixed |
+| [Z1510](Z1510-trust-refuses-an-accepted-loss.md) | 3 | With no reboot, `lantern trust --despite-loss` was refused | Fixed |
 | [Z1560](Z1560-two-schemas-two-send-logs.md) | 1 | Two schemas gave one service two send logs | Fixed |
 | [Z1561](Z1561-treasury-sends-a-cancelled-payment.md) | 1 | The treasury sent a payment that its wallet had cancelled | Fixed |
 | [Z1580](Z1580-not-found-of-a-confirmed-transfer.md) | 2 | A lookup said `not_found` of a confirmed transfer | Fixed |
@@ -682,6 +689,14 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1647](Z1647-a-mistyped-url-showed-its-password.md) | 3 | A URL with `?` and `&` mixed up had its password printed | Fixed |
 | [Z1648](Z1648-a-new-store-wrote-under-a-mount-point.md) | 2 | After a lost store, a validator wrote under an unmounted vault | Fixed |
 | [Z1649](Z1649-a-start-that-must-claim-its-anchor.md) | 3 | A start that must claim its anchor waits on a full disk, though copying and pruning would make room | Open |
+| [Z1655](Z1655-one-word-covers-unnamed-rows.md) | 2 | a payout named only the first row that was paid apart | Fixed |
+| [Z1656](Z1656-void-rows-skip-the-check.md) | 2 | a payout whose rows turned out void paid again one that was paid apart | Fixed |
+| [Z1657](Z1657-paid-before-is-ignored.md) | 3 | `pay --reference` advised `--paid-before`, and ignored it | Fixed |
+| [Z1658](Z1658-offline-folder-trusts-a-beaten-row.md) | 2 | `lantern sign` paid an order again after its folder had lost a slot | Partly fixed |
+| [Z1659](Z1659-hsm-payout-cannot-resume.md) | 2 | after the upgrade, an HSM's long payout could not be resumed | Fixed |
+| [Z1660](Z1660-upgrade-takes-a-deposit-for-an-order.md) | 2 | the upgrade took a payment that was cancelled too late for a link | Fixed |
+| [Z1661](Z1661-hsm-folder-is-stuck.md) | 2 | after the upgrade, a paid row with no seal stopped an HSM's folder | Fixed |
+| [Z1662](Z1662-own-payment-cuts-off-its-receipt.md) | 2 | on a slow link, a payment that closed its own invoice timed out | Fixed |
 | [Z1670](Z1670-a-restart-blinds-the-lookout.md) | 1 | A restart just before a standby's fence blinded the lookout | Fixed |
 | [Z1671](Z1671-an-undated-key-is-not-barred.md) | 1 | A stale key file that an older build enrolled was not barred | Fixed |
 | [Z1672](Z1672-a-stray-start-stops-payments.md) | 2 | Beside `f` dark validators, a twin that never voted stops payments | Open |
@@ -691,3 +706,20 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1676](Z1676-a-second-upgrade-is-a-doubt.md) | 2 | Going back to `619b9194` and upgrading again passed for a restored row | Fixed |
 | [Z1677](Z1677-an-empty-standby-wins-a-switchover.md) | 2 | After a switchover, a standby with no store took the key from a whole log | Fixed |
 | [Z1678](Z1678-a-dated-key-stops-an-earlier-build.md) | 3 | A key that this build enrolled did not vote on `d4ce3c25` | Fixed |
+| [Z1685](Z1685-a-prompt-refund-is-owed-again.md) | 2 | With a slow clock, a refunded double payment was still called owed | Fixed |
+| [Z1686](Z1686-a-reboot-loses-a-sale.md) | 2 | After a reboot, the service threw a sale's receipt away | Fixed |
+| [Z1687](Z1687-a-restore-reopens-a-closed-line.md) | 2 | A restore reopened a write-off's closed line | Fixed |
+| [Z1688](Z1688-a-restore-counts-a-payout-twice.md) | 2 | A restore counted a resolved payout twice | Fixed |
+| [Z1689](Z1689-a-write-off-moves-to-another-day.md) | 2 | After a restore, a write-off left its closed period | Partly fixed |
+| [Z1690](Z1690-a-restore-reorders-payments.md) | 3 | With two logs in files, a restore announces paid invoices as partial | Open |
+| [Z1691](Z1691-a-new-limit-forgets-the-day.md) | 3 | After an upgrade, or when `per_day` was first set, two limits passed around midnight | Fixed |
+| [Z1692](Z1692-an-upgrade-refuses-old-statements.md) | 3 | Books that lack a payment give no statement after the upgrade | Open |
+| [Z1693](Z1693-a-signing-treasury-signs-nothing.md) | 3 | A timed-out payment by hand stopped every payout, and nothing said why | Partly fixed |
+| [Z1694](Z1694-a-restore-refunds-what-was-kept.md) | 3 | A restore refunded late money that the shop had chosen to keep | Fixed |
+| [Z1700](Z1700-an-archives-second-pause.md) | 2 | An archive's second short pause within an hour makes a receipt `receipt_expired` | Partly fixed |
+| [Z1701](Z1701-a-laggard-uses-up-an-openings-try.md) | 2 | A lagging validator uses up an opening's first try, so reads and lookups miss it | Partly fixed |
+| [Z1702](Z1702-a-peer-that-cannot-vote-hides-a-holder.md) | 3 | A peer that is heard and cannot vote keeps stranded holders from getting a relay | Fixed |
+| [Z1703](Z1703-an-old-gateway-unmarks-a-cursor.md) | 3 | After a gap, one event from an older gateway makes a feed skip an archive | Open |
+| [Z1704](Z1704-a-stale-mark-keeps-a-dead-home.md) | 2 | A gateway that has a quorum leaves a payment at a dead home for 28 s | Fixed |
+| [Z1705](Z1705-each-dead-home-costs-a-round.md) | 3 | Each partly cut sibling takes a round to find out, so a payment needs over 30 s | Open |
+| [Z1706](Z1706-another-reason-pins-an-unfunded-transfer.md) | 3 | A quick refusal for another reason pins an unfunded transfer to its slot | Fixed |

@@ -1,6 +1,6 @@
 # Z1689: After a restore, a write-off left its closed period
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Partly fixed.**
 
 **Found by** a model, as a tester of the merchant fixes that followed `d4ce3c25`.
 

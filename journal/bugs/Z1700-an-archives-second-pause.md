@@ -1,6 +1,6 @@
 # Z1700: An archive's second short pause within an hour makes a receipt `receipt_expired`
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Partly fixed.**
 
 ## How it showed
 

@@ -114,5 +114,5 @@ We would keep the gate: we know of no way left for it to lose a receipt. In orde
 3. **Read votes and signatures ahead of fetched entries,** until the siege of 100 passes.
 4. **Give a seal's signature a request of its own,** in the next version of the wire. Then delete `await_signers`, see whether `follow/proofs.rs` still earns its place, and retire `Entry::Seal` and `SignedSeal`, which nobody makes.
 5. **Teach every checker the mark.** Only `DoubleVote` and the simulator know it. Look at the lab's checker, the one in Go, and the fuzzer's validator. Put the mark in P3, and add a sealed receipt to the vectors. Only Rust has verified one.
-6. **Give `Protocol::SEALS` the next number** on a branch. On real processes, run the siege of 60 turns with a merchant and an indexer, check every receipt, and measure honest load and recovery.
+6. **Give `Protocol::SEALS` the next number** on a branch, as [this patch](seals-that-are-receipts.patch) does. On real processes, run the siege of 60 turns with a merchant and an indexer, check every receipt, and measure honest load and recovery.
 7. Switch on by a roster, and state the bound that remains, [Z470](../bugs/Z470-a-stock-with-no-padding.md).
