@@ -1466,7 +1466,7 @@ A model that wrote none of these commits read what their diffs changed in tests.
 | `90c992f6`: the schema's test leaves out `payments_to_many` | Not a fault test. Fair, since that answer never ends, but the route now gets no generated input. |
 | `1c06b135`, `f1e21bc6`: helpers are shared with new tests | Mechanical. |
 
-Nobody else has checked this model's own changes. With `29a92501`, the act `thaw` [asks again](runs/checking-tills-and-backends.md#the-seeds-that-had-failed) when an honest validator gives no vote.
+The next section judges this model's own changes. With `29a92501`, the act `thaw` [asks again](runs/checking-tills-and-backends.md#the-seeds-that-had-failed) when an honest validator gives no vote.
 With `3d358949`, every run of the outside check gained a till and a backend, and each timetable the act `reload`. No limit changed, and a seed gives the older acts the same faults.
 
 ## The lab's load in an overload, and lossy links
@@ -1580,3 +1580,26 @@ Nothing in `scenarios/` changed.
 | Testers' scripts: Z1001 may be refused with 503 and subscribe again, and Z1033 preloads its false clock | As strict. |
 
 Nobody else has checked this model's own changes. They are those marked as restored, and those of [U55](bugs/U55-planted-bugs-that-no-attack-catches.md), U56, [U58](bugs/U58-the-lab-hides-a-failure-to-finish.md), [U60](bugs/U60-the-outside-check-excuses-too-much.md), [U63](bugs/U63-the-siege-of-a-hundred.md) and [U64](bugs/U64-tests-that-were-left-weaker.md).
+
+## That model's own changes, and the fixes after `de21abd3`
+
+A model that wrote none of them read the changes to older tests, harnesses, loads and checks in `41444743`, `345d7841`, `cb279f7e`, `801fa963` and `7b54f85b`, and from `de21abd3` to `ff5c54f7`. It ran nothing. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The forger claims 2³⁰ transfers, not 2⁴⁰ | Stricter. The old state counted none, and the count is now asserted. |
+| `P8/unsplit` is added, and `D40/false-gap` judges every subscriber | Stricter. The eager subscriber is judged as before. |
+| The lab sends a crashed transfer again only if every honest validator lacks it | Stricter on validators that are down or silent, and on losses that it is told of. **A little weaker** in a scenario: a second holder used to forbid sending again for good. It now gets a fresh `delay_ms` in which to lose its disk, however long it has held the transfer, and even if it has settled it. |
+| `a_stale_report_ends_no_doubt…` goes on to a second doubt | Stricter on that doubt, but **weaker at its end.** It lost `settles`, so the hidden payment need not reach the shop after healing, and the simulator's violations are not read. It was new that day, and nobody listed it. Put back as it was, that line fails: the longer schedule leaves the locks split three to four. The test now asserts that split, delivers the certificate, and demands that it settles. No second model has read that. |
+| `spells-repeat` and `a-farewell-hides-a-successor` name other traps | Stricter. The edits are the same, and the old traps, which missed them, still run. |
+| `a-roll-call-needs-one-answer-fewer` edits the count of consents. Four other planted bugs also name a trap | Stricter. |
+| A compact link's validator may refuse a frame only after losing one | Stricter. After one loss, any refusal still passes. |
+| `a_word_of_leaving…` and the test of a payment by hand gained assertions | Stricter. |
+| `recovers_unseen`, `wake_after_a_farewell` and `Net::faults` are shared | As strict. The steps are the same. |
+| The twins' test dismisses the held payout | As strict on money and lanes. Health is asked only after the dismissal, as [U22](bugs/U22-health-beside-a-deadlock.md) demands, and another test demands the alarm. |
+| Three files of testers' rigs are deleted, with their lint. Z1692 joins `slow.txt` | As strict. No script used them. Z1692's script is new, and CI does not play it. |
+| `f3f7ae19`: the sieges of U63 | As strict. An assertion gained a message, and two sieges are new. |
+| The other tests of `7b54f85b` and `8d720cc2` | Only additions. No older test became an expected failure. |
+
+[Z1425](bugs/Z1425-beaten-row-paid-again-after-a-restore.md)'s argument **proves less than it says.** The two histories are the same, so no check of them can stop the repeat and also pay a new id unasked. But a check can answer `unsure` to both, as Z1074's does. It would ask whenever another folder has paid that recipient that amount.
+So what is left is a choice of cost. The cure that the page names would not pass its expected failure, which still pays under a second id.

@@ -24,7 +24,7 @@ In both cases every copy of the transfer is gone, so P6 promises nothing, but a 
 
 ## What it cost
 
-A lost transfer is sent later while any honest validator is away. A scenario that pauses a sole holder, and then wipes it, would fail wrongly.
+A lost transfer is sent later while any honest validator is away. A scenario that pauses a sole holder, and then wipes it, would fail wrongly. A second holder gets a fresh `delay_ms` in which to lose its disk, which is a little weaker than before.
 
 ## Tests
 

@@ -16,4 +16,4 @@
 
 **What is left.** A single id, or a payout of which no row was paid, leaves no stamp, so a restored folder takes it for new. The cure is to let a beaten id be paid under its own name. `a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore` is expected to fail.
 
-No check after the restore can do it. A beaten transfer is in no history, so that history is the same as one in which the first id was never tried, and is a new payment of the same amount. This argument has had no second reader.
+A beaten transfer is in no history, so that history is the same as one in which the first id was never tried, and is a new payment of the same amount. A second model pointed out that this is no proof: the wallet could answer `unsure` to both, at the cost of asking more often. That is the fix to try.

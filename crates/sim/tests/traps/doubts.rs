@@ -4,7 +4,10 @@ use super::{
     reboots::{DAY, reboot, spends_again},
     *,
 };
-use lantern_protocol::wire::{Reply, Request, RequestError, Spell};
+use lantern_protocol::{
+    Entry,
+    wire::{Reply, Request, RequestError, Spell},
+};
 use lantern_sim::MemoryDisk;
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 use std::ops::Range;
@@ -15,11 +18,12 @@ fn of_size(size: ValidatorId) -> Cluster {
 }
 
 /// Has `voters` and `liars` certify Alice's payment of all her money, while no validator can reach another.
-fn pays_in_secret(cluster: &mut Cluster, voters: &[ValidatorId], liars: &[ValidatorId]) {
+fn pays_in_secret(cluster: &mut Cluster, voters: &[ValidatorId], liars: &[ValidatorId]) -> Entry {
     cluster.validators().for_each(|id| cluster.isolate(id));
     let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
     let certificate = cluster.collect(&batch, voters, liars);
     assert!(certificate.covers(&cluster.founding.network, 0, 0));
+    Entry::Batch(batch.batch.clone(), certificate)
 }
 
 fn all_join(cluster: &mut Cluster, validators: Range<ValidatorId>) {
@@ -553,7 +557,7 @@ fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
     let mut cluster = of_size(7);
     cluster.run(30_000);
     let [first, third] = [0, 2].map(|id| cluster.disk(id).clone());
-    pays_in_secret(&mut cluster, &[0, 1, 2], &[5, 6]);
+    let withheld = pays_in_secret(&mut cluster, &[0, 1, 2], &[5, 6]);
     lodges_its_tenure(&mut cluster, first, &[1, 3, 4, 5, 6]);
     cluster.roll_back_in_silence(2, third);
     reboot(&mut cluster, 2);
@@ -578,6 +582,18 @@ fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
     cluster.heal();
     all_join(&mut cluster, 0..3);
     assert!(!spends_again(&mut cluster, &[0, 3, 4], &[5, 6]));
+
+    // Alice has split the locks three to four, so only her certificate can settle the slot.
+    let [alice, shop] = [ALICE, SHOP].map(|wallet| cluster.founding.address(wallet));
+    let keeps_it = |id: &ValidatorId| {
+        cluster.validator(*id).look(&alice).locks[0]
+            .transfer
+            .recipient
+            == shop
+    };
+    assert_eq!(Vec::from_iter((0..7).filter(keeps_it)), [0, 1, 2]);
+    cluster.deliver(0, withheld).unwrap();
+    settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
 }
 
 /// Makes up an answer from the request's id, whenever it is asked for its spell.
