@@ -86,3 +86,7 @@ ANCHORS=1 REBOOTS=1 LANES=1 cargo run --release -p lantern-sim --example sweep -
 | `7a3cf88a` | ANCHORS REBOOTS LANES | 1132000 | 1134000 | 15.6 | Clean |
 
 After those, seeds 2,000,000 to 2,100,000 ran on `7a3cf88a` with `ANCHORS`, `REBOOTS` and `LANES` together. All 100,000 were clean.
+
+## At `8d720cc2`
+
+Seeds 7004400 to 7014399, with anchors, reboots, lanes, rosters and takeovers, had no violation. They did not find Z1715.

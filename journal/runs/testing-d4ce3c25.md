@@ -3,7 +3,7 @@
 > 2027-01-09, `d4ce3c25`. **A record.**
 
 Three models that wrote none of the product tested its unchanged programs, for 50 to 60 minutes each, on a busy machine. They found 37 bugs, from Z1400 to Z1455.
-Five more then attacked the fixes, and found 44, from Z1640 to Z1706. [The index](../bugs/README.md#the-bugs-of-619b9194) has them all.
+Six more then attacked the fixes, and found 51, from Z1640 to Z1721. [The index](../bugs/README.md#the-bugs-of-619b9194) has them all.
 The rest of their reports follows in their own words, so some leads have since been mended. Their storms and checkers are not in the project.
 
 ## The records
@@ -107,3 +107,11 @@ The rest of their reports follows in their own words, so some leads have since b
 - `fetch_receipts` stops at its first failure, and its list is not in the log.
 - After "Keep the money", the checkout page still tells the payer to ask for a refund.
 - Not tried: `/ready` on a full or hung disk, frozen recipients, deadlocks with fillers.
+
+### The second fixes of anchors and rejoining
+
+- With no anchor, two twins that recover together both logged `voting` for about half a second, before one yielded (`probe.py samems`). Tenures have no nonce, so two fences in one millisecond might hide them from each other for good. I did not hit that.
+- Leave and enrol on 619b9194, and upgrade before the first start: the row is empty, and the key refuses its table (`probe.py goback joined control`, twice). anchors.md admits the rule.
+- With an anchor, `--accept-loss` and `trust` beside a standby that still runs on a second primary may repeat Z1715. Not run.
+- 1e3cee61 (`ByPlace`) was only read, and I saw no hole. I ran no liar, and no random faults under load.
+- `tc netem` is not in this kernel, so slow links were not tried.
