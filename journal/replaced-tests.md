@@ -1603,3 +1603,7 @@ A model that wrote none of them read the changes to older tests, harnesses, load
 
 [Z1425](bugs/Z1425-beaten-row-paid-again-after-a-restore.md)'s argument **proves less than it says.** The two histories are the same, so no check of them can stop the repeat and also pay a new id unasked. But a check can answer `unsure` to both, as Z1074's does. It would ask whenever another folder has paid that recipient that amount.
 So what is left is a choice of cost. The cure that the page names would not pass its expected failure, which still pays under a second id.
+
+## K9's expected failure makes sure of its split
+
+`frozen_accounts_do_not_fill_a_disk_for_good` failed once in CI, for the wrong reason. Its logs show that all 8,000 transfers settled, so no account had been frozen. It now checks the four votes, and takes another sender if the split was missed. The sizes, the budget and the assertion are the same.
