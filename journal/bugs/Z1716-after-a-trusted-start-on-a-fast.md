@@ -1,14 +1,27 @@
 # Z1716: After a trusted start on a fast clock, a later twin is adopted, and both sign rivals
 
-> 2027-01-09, `d4ce3c25`. Rank 1. **Open.**
+> 2027-01-09, `d4ce3c25`. Rank 1. **Fixed.**
 
-A model found it, while testing the fixes that followed `d4ce3c25`. This is its report, with that code's line numbers.
+## How it showed
 
-No anchor. A validator reboots with its clock an hour fast, is trusted, and starts. The clock is set 3 s later. A twin starts 10 s after a payment. Both reach every peer, and sign rivals 7, 14 and 21 s after it joins.
+A model found it, while testing the fixes that followed `d4ce3c25`. A validator was trusted while its clock was an hour fast. A twin that began later then voted beside it.
 
-- **Promise:** B4, and "If that one began while this one ran, this one gives way". It is a part of Z1673 that the fix missed.
-- **Older build:** no lookout (not run). **Control:** on a right clock, it gives way.
-- **Cause:** `Lookout::tick` corrects `began.wall` only while `needs_fence`, which a trusted start never is. So any twin within the hour is "earlier". `is_vouched` is never cleared, so `pass_over_rival` adopts it.
-- **The tester's idea for a fix:** clear `is_vouched` on joining, and correct `began.wall` on any start until peers have confirmed the clock.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1716_trusted_start_on_a_fast_clock.py) shows it.
+Every twin within that hour seemed earlier, and the operator's word was never spent, so each was adopted.
+
+## The fix
+
+A trusted start outranks the rival, only once, and tells every peer. A voter also tells any peer that lacks its tenure. So a rival that still runs finds that it has been replaced.
+
+Deleting the rule was tried first. A validator that is trusted after booting the wrong disk then stalls, in both `a_copys_feed_does_not_stand…` traps.
+
+The two can still both vote until one has asked a peer, which is what is left of [U2](U2-a-twin-goes-unnoticed.md). The model does not have this rule, and no tester has attacked it.
+
+## What it cost
+
+One of the two recovers again, or both. If that befalls more than `f` keys at once, they wait for their operators.
+
+## Tests
+
+`a_trusted_start_and_a_waiting_standby…` in `traps/rivals.rs`, which catches the planted bug `trust-adopts-a-standbys-tenure`. No test has a fast clock.

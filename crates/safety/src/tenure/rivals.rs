@@ -41,12 +41,14 @@ impl Safety {
         self.tenancy.is_vouched = true;
     }
 
-    /// By that word, a `rival` from before this start never voted, as when the wrong disk was booted. So its tenure becomes this
-    /// log's own. Returns whether it did. The word says nothing of an anchor.
+    /// By that word, a `rival` from before this start never voted, as when the wrong disk was booted. But it may still run. So this
+    /// log outranks it, which stops it, and the word is spent. Returns whether it did. The word says nothing of an anchor.
     pub fn pass_over_rival(&mut self, rival: Tenure) -> bool {
         let may_pass = self.tenancy.is_vouched && !rival.is_anchored && !self.wal.is_anchored();
         if may_pass {
-            self.log_tenure(self.sign(rival));
+            self.tenancy.is_vouched = false;
+            let since = rival.since.saturating_add(1);
+            self.log_tenure(self.sign(Tenure { since, ..rival }));
         }
         may_pass
     }

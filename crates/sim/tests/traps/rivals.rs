@@ -241,6 +241,24 @@ fn its_operators_word_that_the_twin_never_voted_ends_that_wait() {
     bob_pays(&mut cluster, HONEST);
 }
 
+/// Bug Z1715. The operator's word is true, since the standby waits for the dark one.
+#[test]
+fn a_trusted_start_and_a_waiting_standby_do_not_both_go_on_to_vote() {
+    let mut cluster = honest_cluster();
+    let standby = empty_twin(&mut cluster);
+    [0, LIAR].into_iter().for_each(|it| cluster.crash(it));
+    cluster.start(standby);
+    cluster.run(30_000);
+    assert!(cluster.validator(1).safety().tenure_of(0).is_some() && !cluster.is_voting(standby));
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+
+    cluster.start(LIAR);
+    cluster.run(60_000);
+    let voters = [0, standby].into_iter().filter(|&it| cluster.is_voting(it));
+    assert_eq!(voters.count(), 1);
+}
+
 /// Bug Z1677.
 #[test]
 fn after_a_switchover_a_whole_log_wins_against_an_empty_one_that_came_first() {

@@ -8,7 +8,7 @@
 //! by more than `f` peers, so only that counts, as in a roll call.
 
 use super::skew;
-use crate::{event::Event, net::Net, replica::Replica, tuning::rejoin::LOOKOUT_INTERVAL};
+use crate::{Audience, event::Event, net::Net, replica::Replica, tuning::rejoin::LOOKOUT_INTERVAL};
 use lantern_protocol::{
     ValidatorId,
     wire::{ASK_TENURES, Phase, Request, Tenures},
@@ -24,6 +24,8 @@ pub(crate) struct Lookout {
     ask_at: Instant,
     questions: usize,
     awaited: BTreeSet<ValidatorId>,
+    /// The peers that lack our tenure, and so could not show it to a rival.
+    untold: BTreeSet<ValidatorId>,
     /// The peers that show a rival.
     informers: BTreeSet<ValidatorId>,
     /// Whether one of those is new, so that the next question goes to all.
@@ -41,6 +43,7 @@ impl Lookout {
             ask_at: steady,
             questions: replica.me().into(),
             awaited: BTreeSet::new(),
+            untold: BTreeSet::new(),
             informers: BTreeSet::new(),
             is_alarmed: false,
             confirmation: None,
@@ -55,11 +58,17 @@ impl Lookout {
     /// Takes an answer that it [admits](Self::admits).
     pub fn on_answer(&mut self, replica: &mut Replica, peer: ValidatorId, answer: &Tenures) {
         self.is_alarmed |= replica.look_for_rival(answer) && self.informers.insert(peer);
+        let me = replica.me();
+        let ours = answer.held.iter().filter(|it| it.signer == me);
+        if ours.map(|it| it.statement).max() < replica.safety().tenure_of(me) {
+            self.untold.insert(peer);
+        }
     }
 
     /// Returns whether the validator has stopped for a rival.
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net) -> bool {
         self.ask(replica, net);
+        self.tell(replica, net);
         let safety = replica.safety();
         let needs_fence = safety.phase() == Phase::Recovering || safety.is_doubting();
         if needs_fence {
@@ -90,7 +99,11 @@ impl Lookout {
         } else {
             let may_be_pocketed = rival.is_anchored && !is_widely_held;
             let is_judged = safety.wal().is_anchored() && (may_be_pocketed || !replica.is_voting());
-            if is_judged || replica.pass_over_rival(rival) {
+            if is_judged {
+                return false;
+            }
+            if replica.pass_over_rival(rival) {
+                self.untold.extend(replica.others());
                 return false;
             }
         }
@@ -124,6 +137,18 @@ impl Lookout {
         for peer in peers {
             self.awaited.insert(peer);
             net.ask_at_once(replica, peer, self.id, Request::Blob(ASK_TENURES));
+        }
+    }
+
+    /// One that is anchored, or has yet to join, tells its tenure in `telling.rs`.
+    fn tell(&mut self, replica: &mut Replica, net: &mut Net) {
+        if self.untold.is_empty() || !replica.is_voting() || replica.safety().wal().is_anchored() {
+            return;
+        }
+        for peer in std::mem::take(&mut self.untold) {
+            if let Some(own) = replica.own_tenure() {
+                net.ask(replica, Audience::One(peer), self.id, Request::Tenure(own));
+            }
         }
     }
 
