@@ -1590,7 +1590,7 @@ A model that wrote none of them read the changes to older tests, harnesses, load
 | The forger claims 2³⁰ transfers, not 2⁴⁰ | Stricter. The old state counted none, and the count is now asserted. |
 | `P8/unsplit` is added, and `D40/false-gap` judges every subscriber | Stricter. The eager subscriber is judged as before. |
 | The lab sends a crashed transfer again only if every honest validator lacks it | Stricter on validators that are down or silent, and on losses that it is told of. **A little weaker** in a scenario: a second holder used to forbid sending again for good. It now gets a fresh `delay_ms` in which to lose its disk, however long it has held the transfer, and even if it has settled it. |
-| `a_stale_report_ends_no_doubt…` goes on to a second doubt | Stricter on that doubt, but **weaker at its end.** It lost `settles`, so the hidden payment need not reach the shop after healing, and the simulator's violations are not read. It was new that day, and nobody listed it. Put back as it was, that line fails: the longer schedule leaves the locks split three to four. The test now asserts that split, delivers the certificate, and demands that it settles. No second model has read that. |
+| `a_stale_report_ends_no_doubt…` goes on to a second doubt | Stricter on that doubt, but **weaker at its end.** It lost `settles`, so the hidden payment need not reach the shop after healing, and the simulator's violations are not read. It was new that day, and nobody listed it. Put back as it was, that line fails: the longer schedule leaves the locks split three to four. The test now asserts that split, delivers the certificate, and demands that it settles. Another model found that stricter on safety, and **weaker** in that the payment no longer settles unaided. |
 | `spells-repeat` and `a-farewell-hides-a-successor` name other traps | Stricter. The edits are the same, and the old traps, which missed them, still run. |
 | `a-roll-call-needs-one-answer-fewer` edits the count of consents. Four other planted bugs also name a trap | Stricter. |
 | A compact link's validator may refuse a frame only after losing one | Stricter. After one loss, any refusal still passes. |
@@ -1607,3 +1607,4 @@ So what is left is a choice of cost. The cure that the page names would not pass
 ## K9's expected failure makes sure of its split
 
 `frozen_accounts_do_not_fill_a_disk_for_good` failed once in CI, for the wrong reason. Its logs show that all 8,000 transfers settled, so no account had been frozen. It now checks the four votes, and takes another sender if the split was missed. The sizes, the budget and the assertion are the same.
+A model that did not write it judged it as strict.

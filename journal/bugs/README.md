@@ -723,8 +723,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1704](Z1704-a-stale-mark-keeps-a-dead-home.md) | 2 | A gateway that has a quorum leaves a payment at a dead home for 28 s | Fixed |
 | [Z1705](Z1705-each-dead-home-costs-a-round.md) | 3 | Each partly cut sibling takes a round to find out, so a payment needs over 30 s | Open |
 | [Z1706](Z1706-another-reason-pins-an-unfunded-transfer.md) | 3 | A quick refusal for another reason pins an unfunded transfer to its slot | Fixed |
-| [Z1715](Z1715-lantern-trust-adopts-the-tenure-of-a.md) | 1 | `lantern trust` adopts the tenure of a standby that still runs, and two receipts for one slot verify, with no liar | Fixed |
-| [Z1716](Z1716-after-a-trusted-start-on-a-fast.md) | 1 | After a trusted start on a fast clock, a later twin is adopted, and both sign rivals | Fixed |
+| [Z1715](Z1715-lantern-trust-adopts-the-tenure-of-a.md) | 1 | `lantern trust` adopts the tenure of a standby that still runs, and two receipts for one slot verify, with no liar | Partly fixed |
+| [Z1716](Z1716-after-a-trusted-start-on-a-fast.md) | 1 | After a trusted start on a fast clock, a later twin is adopted, and both sign rivals | Partly fixed |
 | [Z1717](Z1717-a-key-file-that-was-enrolled-on.md) | 1 | A key file that was enrolled on a fast clock escapes its bar, and signs rivals | Open |
 | [Z1718](Z1718-with-an-anchor-both-commands-of-the.md) | 2 | With an anchor, both commands of the guide's way out of Z1672 are refused | Open |
 | [Z1719](Z1719-two-processes-that-recover-together-on-two.md) | 3 | Two processes that recover together, on two primaries, keep each other from voting for over a minute, and neither says why | Open |

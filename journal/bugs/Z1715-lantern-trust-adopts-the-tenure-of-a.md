@@ -1,6 +1,6 @@
 # Z1715: `lantern trust` adopts the tenure of a standby that still runs, and two receipts for one slot verify, with no liar
 
-> 2027-01-09, `d4ce3c25`. Rank 1. **Fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 1. **Partly fixed.**
 
 ## How it showed
 
@@ -25,3 +25,11 @@ One of the two recovers again, or both. If that befalls more than `f` keys at on
 ## Tests
 
 `a_trusted_start_and_a_waiting_standby…` in `traps/rivals.rs`, which catches the planted bug `trust-adopts-a-standbys-tenure`. No test has a fast clock.
+
+## What is left
+
+A second model found these by reading. None has a test.
+
+- Two trusted copies that pass over one rival sign the same tenure, and both vote.
+- A standby with an older fence may sign the same `since` as the trusted start. `later_rival` does not see such a tie, and should.
+- If the wrong disk was booted twice, the word may be spent on the lesser tenure. The validator then recovers. That is new with this fix.

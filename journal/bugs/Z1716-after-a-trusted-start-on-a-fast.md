@@ -1,6 +1,6 @@
 # Z1716: After a trusted start on a fast clock, a later twin is adopted, and both sign rivals
 
-> 2027-01-09, `d4ce3c25`. Rank 1. **Fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 1. **Partly fixed.**
 
 ## How it showed
 
@@ -25,3 +25,7 @@ One of the two recovers again, or both. If that befalls more than `f` keys at on
 ## Tests
 
 `a_trusted_start_and_a_waiting_standby…` in `traps/rivals.rs`, which catches the planted bug `trust-adopts-a-standbys-tenure`. No test has a fast clock.
+
+## What is left
+
+A second model found this by reading. An unspent word never expires. So on a fast clock the first later twin is still passed over, even if it has voted. The word should end once the start has joined, and has heard its peers.

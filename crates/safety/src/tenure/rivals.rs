@@ -42,7 +42,7 @@ impl Safety {
     }
 
     /// By that word, a `rival` from before this start never voted, as when the wrong disk was booted. But it may still run. So this
-    /// log outranks it, which stops it, and the word is spent. Returns whether it did. The word says nothing of an anchor.
+    /// log outranks it, so that they differ, and the word is spent. Returns whether it did. The word says nothing of an anchor.
     pub fn pass_over_rival(&mut self, rival: Tenure) -> bool {
         let may_pass = self.tenancy.is_vouched && !rival.is_anchored && !self.wal.is_anchored();
         if may_pass {
