@@ -8,7 +8,7 @@
 
 **Cause.** Its first payment goes through a gateway of its own, which dates batches by that clock.
 
-**Fix.** That gateway knows how far each validator's clock is from its own. If over `f` are too far, the command says that the clock is wrong, and uses the listed gateways.
+**Fix.** That gateway knows how far each validator's clock is from its own. If over `f` are too far, the command says that the clock is wrong, and uses the listed gateways. It first waits until a quorum has told the time. At first it did not, and on four busy cores its test failed in 4 runs of 48. It then passed all 48.
 
 **Cost.** On such a machine the first payment is shown to a gateway, as where validators are out of reach.
 
