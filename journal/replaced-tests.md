@@ -1241,7 +1241,7 @@ The price was decided beforehand: with no anchors, a mass reboot beside dark val
 | Z194, in `missing.rs` | Plain. Its ten tries run side by side | Each try is as strict. Together they are **a little weaker**, since one stall of the machine can now spare all ten. That was left: in turn they took 220 s, and `cli/tests/credits.rs` plays the same on real processes. |
 | Z6, in `traps/reboots.rs` | Plain. Its rivals had grown from 1 and 3 to 100, in `07d4cb5a` | The growth was needed: a lock now keeps its heaviest rival, so small ones no longer push the payment out. But the old workload had gone untested, so it now runs both. |
 | K11, in `gateway-rules/tests/gateway/feed.rs` | **Inverted:** it asserts that the gateway reports a gap | Decided: a gap now means "unproved", and the SDKs look for a proof. `cli/tests/credits.rs` tests that, on a gap which a proxy injects. A client of the bare feed is told as before. |
-| K4 and Z186, three tests in `client/tests/sdk/wallet.rs` | They no longer ask that no rival is signed, but that a thaw holds only the larger one and a reserve | Decided, and K4's argument holds. They run only on a network that can thaw, so **nothing tests these on an older one, where the account still freezes.** The gateway's four tests of Z186 are still expected to fail, and had lost their row. Z186 is back among [the known issues](../docs/known-issues.md), and K4 is a stated limit. |
+| K4 and Z186, three tests in `client/tests/sdk/wallet.rs` | They no longer ask that no rival is signed, but that a thaw holds only the larger one and a reserve | Decided, and K4's argument holds. They run only on a network that can thaw, so **nothing tests these on an older one, where the account still freezes.** The gateway's four tests of Z186 are still expected to fail, and had lost their row. Z186 is back among [the known issues](../README.md#known-issues), and K4 is a stated limit. |
 
 Every other test that is expected to fail has a row or a stated limit.
 

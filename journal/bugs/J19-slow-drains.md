@@ -64,3 +64,7 @@ Nothing.
 In `crates/gateway-rules/tests/gateway/draining.rs`, `a_short_backlog_drains_at_nine_tenths_of_capacity` is expected to fail, at the scenarios' limit of 90%. Its load is 15% of capacity. A long backlog passes beside it.
 
 For lost packets, see `random_losses_cost_no_round_trip_and_a_third_more_bytes` in `crates/net/src/coding/tests.rs`.
+
+**What is left.** After an outage, a backlog may drain at only 63% of capacity, where the scenarios ask for 90%. That figure is from one busy machine.
+
+**What a user can do.** Keep the load under 60% of capacity.

@@ -50,3 +50,7 @@ If partitions leave every collector at its limit, finishing can wait for `f` min
 
 Flooding each validator with other locks showed that the limit for peers could stop all finishing, which was [Z15](Z15-finishing-stops-in-a-backlog.md). The longer count did not lock out an honest stranger: in the simulator, one that was told `Busy` in an outage of 70 s was served within 15 s of its end (`after_an_outage_an_honest_stranger…`). Earlier, the simulator was built so that reads share every list, and each peer may leave only three locks open.
 In 400 seeds of each of seven mixes of modes, no read was wrong and no recovery unsafe, though we did not count how often the limit bound. The limit only refuses votes, and recovery takes its locks by another path.
+
+**What is left.** Ever new addresses can abandon over 20,000 transfers a second. Reads of the accounts that those pay then wait without bound. Lying validators can make them wait for minutes, and among 100 validators so can one address.
+
+**What a user can do.** Block those addresses or peers.

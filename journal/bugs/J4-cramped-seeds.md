@@ -50,3 +50,7 @@ And a liar could have a largest batch of settled slots voted on, whose certifica
 
 Of seeds 0 to 299 with both `--hoarders` and `--cramped`, 12 failed before the leeway, and 6 with it. All six are [K9](K9-frozen-accounts-fill-disks.md): seeds 62, 120, 204, 227, 243 and 299. At the end of each, all of the wallets' locks were frozen accounts', 49 to 101 of them at each validator that was full.
 Counted twice, those took from 84% of its budget to well over twice it. Checkpoints still came, and did not free them.
+
+**What is left.** If open locks fill more than `f` validators' budgets and their voting reserves, those cannot take each other's, and locks that need their votes are never finished. By default that takes over twenty million locks.
+
+**What a user can do.** Raise `disk_budget_mib`, and enlarge the file system.

@@ -163,3 +163,7 @@ The SDKs drop the gateway's figure, and work out their own from a quorum read, b
 With a cursor and no word on what is held, an SDK can settle nothing, and says only that a loss cannot be ruled out.
 
 `after_a_reboot_just_after_a_payment_only_a_true_loss_is_called_missing` shows that. It first replaced the test that is expected to fail, but it allows the `gap`, so we put that test back. The 160 random spells now also check that `missing` is never too large.
+
+**What is left.** After a quorum lose unread stretches, a subscriber that missed nothing is warned of a `gap` if its sum is unknown, or if they restarted just after it was paid. No payment is hidden, and none is falsely called `missing`.
+
+**What a user can do.** Resume with [`held`](../../docs/gateway.md#the-payment-feed), or use an SDK.

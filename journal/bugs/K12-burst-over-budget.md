@@ -44,3 +44,7 @@ The first point was attacked by reading, and no harm was found. A second reviewe
 So anyone could repeat it, and keep a validator with a small budget from voting. It now needs no room: `a_parked_entry_that_is_sent_again_needs_no_room` fails without that.
 That held when the batch came again with other votes, after a restart, and after six checkpoints. A *receipt* for a transfer of a parked batch is still weighed, and refused if it does not fit. That is no worse than any new receipt of its size.
 By reading, any other refused entry makes a validator full at most its own size too soon, and the log's thread cannot deadlock with the pruner.
+
+**What is left.** A vote on one large batch can take a store over a budget of under about 40 MiB. No fix is possible for one that is smaller than the batch. For the others, two were tried, and were worse.
+
+**What a user can do.** Use a budget of gigabytes, on a file system that is a seventh larger.

@@ -39,3 +39,7 @@ Nothing.
 
 A reviewer found that an earlier argument showed only that a lock cannot be forgotten, and not that it must be kept in any detail. Point 3 and the attempt answer that. A second reviewer checked them by reading, and corrected point 2, which had said that consensus would do.
 Point 3 shows only that the set of recipients must be kept, and for those that have an account a bit each would do. So a frozen account could cost much less than its 8 KB or so. Point 4 does not depend on that, and it is why no fix is possible.
+
+**What is left.** Whoever gives up about two million reserves can fill every disk with locks that never settle, and then nobody votes. No fix is possible: only the price can change.
+
+**What a user can do.** Choose the reserve with care, watch `lantern_validator_lock_bytes`, and raise the budget.

@@ -78,3 +78,7 @@ It got its whole stock in two runs that took 0.6 s. In two where we paused it fo
 The disks filled, and **no payment was confirmed from 122 s until 343 s**, the first turn after the attack. P5 was broken, with 1.6 million payments late. The checker found no other promise broken.
 
 `spoiled-turns-far` ran once on the same build, beside other tests. All eight turns that were played were spoiled. No payment was confirmed from 155 s to the end of the run, so 146,000 of 300,000 broke P5. Its 1,500 reads kept P8.
+
+**What is left.** `f` validators with a stock of large certified batches can spoil every checkpoint. The disks then fill, and nobody votes until the attack stops. No money is lost. Checkpoints, reads and catching up have no bound under this attack. [The gate](../../docs/design.md#the-gate-and-seals) would bound it, but is off.
+
+**What a user can do.** Raise `disk_budget_mib` to buy time, and block the attackers' addresses.

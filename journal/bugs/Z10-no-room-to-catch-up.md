@@ -37,3 +37,7 @@ A receipt that only its holder has cannot be delivered to such a validator until
 
 Since L6 was fixed, receipts no longer fill a log. Batches that each hold the run so far do, so the tests now deliver those, and the fix held against them.
 By reading, a liar could still have a largest batch of settled slots voted on beyond the budget, and logged for one new transfer. Such a validator now refuses batches of over 1,024. That narrows the route, and a liar's feed is still another.
+
+**What is left.** Attackers with a stock of certificates can fill two validators with different ones. If neither's file system holds both, nobody votes, even after the attack. No money is lost.
+
+**What a user can do.** Enlarge the file systems. Three times the budget was enough among four validators.

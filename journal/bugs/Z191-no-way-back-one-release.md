@@ -43,3 +43,7 @@ There is no fix to attack. An independent reviewer tried the way back among four
 | The old build, on a new store with a damaged label | It emptied the store, and recovered. |
 
 The old build has all its old bugs. Above all it does not notice an old disk ([V1](V1-old-disk.md)), and trusts its own clock when it recovers ([V2](V2-slow-clock.md)). The runbook did not warn of either, and now does.
+
+**What is left.** Release 0.1.0 refuses a validator's store that this build has opened.
+
+**What a user can do.** To go back, [move the store aside and recover](../../docs/operating.md#upgrade), one validator at a time. Never give 0.1.0 a backup from before the upgrade.

@@ -26,3 +26,7 @@ Nothing was changed.
 ## The independent attack
 
 There is no fix to attack.
+
+**What is left.** `f` validators with a stock of certificates can put off checkpoints, reads and rejoining by about a minute for each 6,000 to 12,000 reserves that they tie up. If the disks fill meanwhile, payments pause. No money is lost.
+
+**What a user can do.** Choose the reserve with care, and [size the budget](../../docs/security.md#a-stock-of-certificates) for it.

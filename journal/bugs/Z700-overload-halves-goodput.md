@@ -40,3 +40,7 @@ A load that is short of cores falls further behind, which `load_lag_ms` shows.
 
 `twice_the_capacity_for_ten_seconds_costs_under_a_tenth_of_goodput`, in `crates/gateway-rules/tests/gateway/siblings.rs`, passes. It has the gateways' rules, and not their processor time.
 **No test shows the collapse,** or covers the lab's loop. It showed in `scripts/many-machines` with `--set-up peak --rate 500000 --seconds 40`, on Zen 4, in a build without LTO. Faster machines or builds need a higher rate.
+
+**What is left.** Overload may more than halve goodput when gateways are short of cores. Offered 500,000 transfers a second, 100 validators fell from 290,000 to 120,000. A fault in the lab's load has since been mended, but that run has not been repeated.
+
+**What a user can do.** Keep the load under [what the machines carry](../../docs/performance.md#the-peak).

@@ -41,3 +41,7 @@ More crashed transfers reach validators in an overload, and reads wait for those
 ## Tests
 
 `the_polls_of_a_backlog_build_no_queue_at_a_validator` and `one_task_at_a_time_tries_all_that_was_refused`, in `crates/lab/src/load`.
+
+**What is left.** Two overloads of seven validators left 209 and 16 honest payments unconfirmed 30 s later, and thousands of abandoned transfers unsettled. That breaks P5 and P6. No money was lost. A likely cause in the lab has since been mended, but those runs have not been repeated.
+
+**What a user can do.** Keep the load under capacity. Send such a transfer again.

@@ -28,3 +28,7 @@ While rounds are slow, a liar that feigns tries can put each real one off by twi
 
 [`slow_rounds.rs`](../../crates/sim/tests/traps/slow_rounds.rs), in which `the_first_slow_round_is_not_taken_for_a_lost_one_either` is expected to fail.
 At full size it showed in `scripts/many-machines` with `--set-up hostile`, and with `--set-up peak-attacked --rate 300000`.
+
+**What is left.** While `f` validators attack and an honest one is short of processor time, reads and abandoned transfers take seconds. For the first few, finishing also repeats its work.
+
+**What a user can do.** Hand goods over on a receipt, and not on a balance. Give the slow validator more cores.

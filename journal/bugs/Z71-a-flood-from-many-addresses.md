@@ -32,3 +32,7 @@ In `crates/gateway-rules/tests/gateway/draining.rs`, `a_flood_from_an_address_fo
 
 An independent reviewer read the argument and its test, and it holds: it only counts, and needs nothing of the queue's order. To serve the newest first would pass that test, and starve another sender just like it.
 To prefer older or richer accounts would do the same, since the flood's may be as old and as rich. As it says, it covers neither a flood below capacity nor one of connections.
+
+**What is left.** Transfers are free, so very many addresses can together offer more than the network carries. A gateway [serves idle accounts first](../../docs/gateway.md#crowds). But new or busy ones can wait without bound, and so can any behind [enough accounts that are as idle](../../docs/security.md#crowding-out-other-callers). For that, no fix is possible.
+
+**What a user can do.** Get a token from a gateway's operator. Operators should list their gateways at validators.

@@ -406,7 +406,7 @@ The reviewer read every line that differs from those of the outside testing. **N
 ## What became of W1 to W22
 
 Those mark [where a document weakened a promise](promises-as-they-stood.md#where-the-documents-weaken-or-contradict). This is by reading the documents and [the bugs' pages](../bugs/README.md), which say how far each is mended.
-Whatever is left of a bug is in [the known issues](../../docs/known-issues.md). [The list itself](promises-as-they-stood.md#what-became-of-each) has a later table, up to W25.
+Whatever is left of a bug is in [the known issues](../../README.md#known-issues). [The list itself](promises-as-they-stood.md#what-became-of-each) has a later table, up to W25.
 
 | Mark | Its bugs | Note |
 |---|---|---|

@@ -20,7 +20,7 @@ They excuse two checks, of [J21](../bugs/J21-split-vote-read.md) and [J22](../bu
 
 The acts that are known to stop the network, such as a lost disk beside `f` silent validators, were not played again. The journal has [the earlier](the-check-on-new-seeds.md) [runs](checking-every-promise-again.md).
 
-The check does not reach most of [the known issues](../../docs/known-issues.md), so a pass does not clear them.
+The check does not reach most of [the known issues](../../README.md#known-issues), so a pass does not clear them.
 
 **The runs on many machines, below, are of older code.** They left out faults under which that code [spent money twice](../bugs/README.md). The present code has been checked only on one machine.
 
@@ -105,7 +105,7 @@ Those are of the documents of 8fbde3f. These came with the fixes, and are what t
 
 ### What became of each
 
-| | Mended | Left, and in [the known issues](../../docs/known-issues.md) | Note |
+| | Mended | Left, and in [the known issues](../../README.md#known-issues) | Note |
 |---|---|---|---|
 | W1 | [V1](../bugs/V1-old-disk.md), [Z262](../bugs/Z262-a-prompt-report-that-cannot-be-followed.md) | | What only an anchor prevents is [a stated limit](../../docs/security.md#old-and-lost-disks). |
 | W2 | | | [J22](../bugs/J22-second-signature.md) is [a stated limit](../../docs/security.md#old-and-lost-disks). |
