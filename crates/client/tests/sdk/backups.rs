@@ -5,7 +5,7 @@ use crate::{
     wallet::{Scene, payment},
 };
 use lantern_client::Wallet;
-use std::{env, fs, path::Path, process::Command, thread};
+use std::{env, fs, path::Path, process::Command, thread, time::Duration};
 
 const EACH: usize = 100;
 const FOLDER: &str = "LANTERN_TEST_SHARED_FOLDER";
@@ -42,4 +42,22 @@ async fn copying_a_folder_does_not_let_two_processes_write_at_once() {
     sign_many(&wallet, "ours").await;
     assert!(copier.join().unwrap().success());
     assert_eq!(wallet.pending(3 * EACH).await.unwrap().len(), 2 * EACH);
+}
+
+/// Bug Z1950.
+#[tokio::test]
+async fn a_first_read_sends_nothing_that_another_process_signed_meanwhile() {
+    let scene = Scene::new();
+    scene.fake.ledger().look_takes = Duration::from_secs(1);
+    let slow = scene.open(&[Honest]).await;
+    let quick = Wallet::open(scene.folder.path(), Fake::new().client(&[Honest]).await).unwrap();
+
+    let (ours, theirs) = ([payment(1, "ours")], [payment(2, "theirs")]);
+    let meanwhile = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        quick.sign(&theirs).await
+    };
+    tokio::try_join!(slow.sign(&ours), meanwhile).unwrap();
+    assert_eq!(scene.fake.ledger().seen, []);
+    assert_eq!(slow.pending(3).await.unwrap().len(), 2);
 }
