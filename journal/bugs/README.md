@@ -730,3 +730,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1719](Z1719-two-processes-that-recover-together-on-two.md) | 3 | Two processes that recover together, on two primaries, keep each other from voting for over a minute, and neither says why | Open |
 | [Z1720](Z1720-after-a-move-on-this-build-619b9194.md) | 2 | After a move on this build, 619b9194 takes the farewell for a copy, and does not recover | Open |
 | [Z1721](Z1721-after-the-upgrade-a-current-key-file.md) | 2 | After the upgrade, a current key file is barred at its next lost disk | Open |
+| [Z1950](Z1950-a-first-read-sends-a-signed-payment.md) | 2 | a wallet's first read sent a payment that another process had only signed | Fixed |
