@@ -506,12 +506,23 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U21](U21-a-statement-lagged.md) | 2 | An indexer's statement lacked the last seconds, with no warning | Partly fixed |
 | [U22](U22-health-beside-a-deadlock.md) | 2 | `/health` stayed well while payouts were deadlocked | Fixed |
 | [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Open |
+| [U24](U24-liars-and-a-listed-gateway.md) | 3 | the README hid that `f + 1` liars and a listed gateway can spend anyone's money | Fixed |
+| [U25](U25-a-key-cannot-be-replaced.md) | 3 | a validator's key cannot be replaced | A missing feature |
 | [U27](U27-one-key-opened-the-phrase.md) | 2 | one key opened the browser wallet's phrase | Fixed |
 | [U28](U28-weak-sslmode.md) | 2 | A server was believed with no check of its certificate | Fixed |
 | [U30](U30-two-limits-around-midnight.md) | 2 | A stolen key could take two days' limits around midnight | Fixed |
 | [U34](U34-answers-held-in-the-kernel.md) | 3 | Strangers hold a validator's answers in the kernel | Partly fixed |
+| [U36](U36-a-mass-reboot-beside-a-dark-validator.md) | 2 | with no anchors, a mass reboot beside one dark validator waits for operators | A limit |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
+| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit |
 | [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Partly fixed |
+| [U45](U45-the-figures-were-an-older-builds.md) | 3 | the README gave an older build's better figures | Fixed |
+| [U46](U46-slow-payments-beside-a-laggard.md) | 3 | payments took over a second while a validator caught up | Open |
+| [U47](U47-a-hundred-on-an-ordinary-network.md) | 3 | among 100 validators, payments took over a second while a gateway hung | Open |
+| [U48](U48-the-bound-in-a-crowd.md) | 3 | the design's bound on a payment's wait was wrong in a crowd | Fixed |
+| [U49](U49-the-larger-rival-stays-held.md) | 2 | after a split vote, the larger rival can stay held for good | A limit |
+| [U50](U50-a-transfer-that-nobody-holds.md) | 3 | an abandoned transfer is never finished if all its holders lose their disks | A limit |
+| [U52](U52-untrue-documents.md) | 3 | some documents were untrue | Fixed |
 | [U53](U53-the-shops-guide-failed.md) | 3 | The shop's guide failed on a real network | Fixed |
 | [U55](U55-planted-bugs-that-no-attack-catches.md) | 3 | No scripted attack caught four planted bugs | Fixed |
 | [U56](U56-planted-bugs-that-escape.md) | 3 | Planted bugs escaped the tests that name them | Partly fixed |
