@@ -84,13 +84,6 @@ impl Sealer {
             .is_some()
         {}
 
-        let unsigned = match &self.stage {
-            Stage::Offered(open) => replica
-                .others()
-                .filter(|peer| !open.signatures.contains_key(peer))
-                .collect(),
-            Stage::Idle | Stage::Gathering => Vec::new(),
-        };
         match &mut self.stage {
             Stage::Idle => self.serve_next_want(replica, net),
             Stage::Offered(open) if !replica.is_seal_fresh(open.batch.header().issued) => {
@@ -98,9 +91,8 @@ impl Sealer {
             }
             Stage::Offered(open) if now >= open.repeat_at => {
                 open.repeat_at = now + FETCH_TIMEOUT;
-                // A signature may wait in our own queue, and a repeat would only put another behind it.
-                let silent = unsigned.iter().filter(|&&peer| !net.has_unread(peer));
-                for &peer in Vec::from_iter(silent) {
+                let has_not_signed = |peer: &_| !open.signatures.contains_key(peer);
+                for peer in replica.others().filter(has_not_signed) {
                     net.tell(
                         replica,
                         Audience::One(peer),
@@ -110,7 +102,6 @@ impl Sealer {
             }
             Stage::Gathering | Stage::Offered(_) => {}
         }
-        follower.await_signers(unsigned);
     }
 
     pub fn on_want(

@@ -304,9 +304,8 @@ fn a_siege_of_sixteen_starved_validators_lets_payments_finish() {
     AMONG_SIXTEEN.lay();
 }
 
-/// What is left of U63. As in the siege of a hundred, one entry from each peer takes three quarters of a turn to verify.
+/// Bug U63. As in the siege of a hundred, one entry from each peer takes three quarters of a turn to verify.
 #[test]
-#[should_panic(expected = "payments or reads have stalled")]
 fn one_entry_a_turn_at_each_validator_stops_no_payment() {
     Siege {
         slowdown: 2_800,
@@ -346,8 +345,7 @@ fn a_siege_of_a_hundred_with_twice_the_processor_stops_no_vote() {
 }
 
 #[test]
-#[ignore = "it takes minutes, and fails: see journal/bugs/U63-the-siege-of-a-hundred.md"]
-#[should_panic(expected = "payments or reads have stalled")]
+#[ignore = "it takes minutes"]
 fn a_siege_of_a_hundred_stops_no_vote() {
     Siege {
         validators: 100,

@@ -39,10 +39,7 @@ use super::{
     interface::Audience,
     net::Net,
     replica::{Replica, Toll},
-    tuning::{
-        fetching::UNREAD_TIMEOUT,
-        follow::{BUSY_AFTER_ANSWER, SAVE_CURSORS_INTERVAL, WASTE_PER_MILLI},
-    },
+    tuning::follow::{BUSY_AFTER_ANSWER, SAVE_CURSORS_INTERVAL, WASTE_PER_MILLI},
 };
 use crate::weight::entry_weight;
 use checks::Check;
@@ -69,16 +66,12 @@ pub(super) struct Follower {
     saved_transfers: u64,
     /// Until when answers count as keeping us busy.
     busy_until: Instant,
-    /// When fetches could last begin.
-    planned_at: Instant,
     scheduler: Scheduler,
     listers: Listers,
     notes: Notes,
     proofs: Proofs,
     /// Each peer's latest offer of a seal, until it is signed.
     checks: BTreeMap<ValidatorId, Check>,
-    /// The peers whose signatures our own offer waits for.
-    awaited_signers: Vec<ValidatorId>,
 }
 
 /// What other components may ask.
@@ -95,13 +88,11 @@ impl Follower {
             saved_at: Instant::ZERO,
             saved_transfers: 0,
             busy_until: Instant::ZERO,
-            planned_at: Instant::ZERO,
             scheduler: Scheduler::new(replica.network().size()),
             listers: Listers::new(replica.hasher().clone()),
             notes: Notes::default(),
             proofs: Proofs::default(),
             checks: BTreeMap::new(),
-            awaited_signers: Vec::new(),
         }
     }
 
@@ -198,11 +189,6 @@ impl Follower {
         }
     }
 
-    /// A peer's answers are read in order. So these `peers` are asked for little, or their signatures would wait behind it.
-    pub fn await_signers(&mut self, peers: Vec<ValidatorId>) {
-        self.awaited_signers = peers;
-    }
-
     /// Takes out the offers that are wholly proven, of those makers that are `wanted`.
     pub fn take_checked(
         &mut self,
@@ -274,7 +260,9 @@ impl Follower {
             .expire(now, is_busy, |peer, id| net.is_unread(peer, id))
         {
             replica.count(Event::Stalled);
-            self.peer_mut(peer).list_again();
+            if !self.scheduler.waits_for_us(peer) {
+                self.peer_mut(peer).list_again();
+            }
             self.search_again();
         }
         // A seal may need our signature even while we take in no entries.
@@ -282,14 +270,6 @@ impl Follower {
         if only_checks && self.checks.is_empty() {
             return;
         }
-
-        // In a siege every peer has entries for us, and its votes and signatures are read only after those. They would all be
-        // too late, so we let the queue drain. That has a limit, since other answers may keep it full.
-        let is_swamped = !self.notes.is_empty() && net.is_backed_up(replica);
-        if is_swamped && now < self.planned_at + UNREAD_TIMEOUT {
-            return;
-        }
-        self.planned_at = now;
 
         let places = Scheduler::places(replica.rejects_batches().is_none());
         let heard_until = replica.heard_until();
@@ -309,7 +289,6 @@ impl Follower {
             notes,
             checks,
             only_checks,
-            awaited_signers: &self.awaited_signers,
         };
         self.scheduler.plan(now, heard_until, places, &mut wants);
     }

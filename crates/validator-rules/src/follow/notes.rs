@@ -78,10 +78,6 @@ impl Notes {
         }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.notes.is_empty()
-    }
-
     /// Whether the entry is worth fetching from `peer`: it would be let in, or could be noted.
     pub(super) fn may_fetch(
         &self,
@@ -133,7 +129,8 @@ impl Notes {
             let note = self.notes.get_mut(id).expect("each note is of one feed");
             work += count_transfers(&note.news);
             note.news.retain(|(_, run)| replica.has_news(run));
-            let is_kept = !note.news.is_empty() && now < note.listed_at + SEAL_LIFE;
+            // It ages by the feed's pages, since those may wait long in our own queue.
+            let is_kept = !note.news.is_empty() && feed.listed_at < note.listed_at + SEAL_LIFE;
             if !is_kept {
                 noted.load -= note.load;
                 self.notes.remove(id);

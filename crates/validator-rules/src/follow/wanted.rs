@@ -35,7 +35,6 @@ pub(super) struct WantedEntries<'a> {
     pub checks: &'a BTreeMap<ValidatorId, Check>,
     /// Whether nothing is wanted but what those need.
     pub only_checks: bool,
-    pub awaited_signers: &'a [ValidatorId],
 }
 
 impl WantedEntries<'_> {
@@ -109,8 +108,7 @@ impl Wants for WantedEntries<'_> {
         claimed: &BTreeSet<Digest>,
     ) -> Option<Asked> {
         let is_crowding = self.replica.is_crowded_by(peer);
-        let asks_little = is_crowding || self.awaited_signers.contains(&peer);
-        let (names, roots) = self.choose(peer, if asks_little { 1 } else { window }, claimed);
+        let (names, roots) = self.choose(peer, if is_crowding { 1 } else { window }, claimed);
 
         let (replica, feed) = (&*self.replica, &mut self.peers[usize::from(peer)]);
         let now = replica.now().steady;
