@@ -1,6 +1,6 @@
 # Z1715: `lantern trust` adopts the tenure of a standby that still runs, and two receipts for one slot verify, with no liar
 
-> 2027-01-09, `d4ce3c25`. Rank 1. **Partly fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 1. **Fixed.**
 
 ## How it showed
 
@@ -12,24 +12,14 @@ A trusted start signed the standby's very tenure. Both then owned it, so neither
 
 ## The fix
 
-A trusted start outranks the rival, only once, and tells every peer. A voter also tells any peer that lacks its tenure. So a rival that still runs finds that it has been replaced.
+A first fix had the start add one to a rival's tenure, once. Two trusted copies then signed the same tenure, a tie went unseen, and the word could be spent on the lesser of two rivals. To delete the rule stalls a validator that is trusted after booting the wrong disk.
 
-Deleting the rule was tried first. A validator that is trusted after booting the wrong disk then stalls, in both `a_copys_feed_does_not_stand…` traps.
-
-The two can still both vote until one has asked a peer, which is what is left of [U2](U2-a-twin-goes-unnoticed.md). The model does not have this rule, and no tester has attacked it.
+Now a trusted start takes the key as any other process does. It signs above all that it is shown, and joins only once `2f` peers hold that, or `2f + 1` among more than `3f + 1`. Each tenure with no anchor holds a random number, and a voter stops for any greater one. [The rules of tenures](../decisions/tenures-without-clocks.md) have the argument.
 
 ## What it cost
 
-One of the two recovers again, or both. If that befalls more than `f` keys at once, they wait for their operators.
+One more exchange with each peer at a trusted start. A standby that still waits gives way. Two that have joined both vote until one has asked a peer, which is [U2](U2-a-twin-goes-unnoticed.md).
 
 ## Tests
 
-`a_trusted_start_and_a_waiting_standby…` in `traps/rivals.rs`, which catches the planted bug `trust-adopts-a-standbys-tenure`. No test has a fast clock.
-
-## What is left
-
-A second model found these by reading. None has a test.
-
-- Two trusted copies that pass over one rival sign the same tenure, and both vote.
-- A standby with an older fence may sign the same `since` as the trusted start. `later_rival` does not see such a tie, and should.
-- If the wrong disk was booted twice, the word may be spent on the lesser tenure. The validator then recovers. That is new with this fix.
+In `traps/rivals.rs`: `a_trusted_start_and_a_waiting_standby…`, `two_trusted_copies…` and `a_trusted_start_passes_every_earlier_process`, with two planted bugs. `model/tests/rivals.rs` checks the rules on any clocks.

@@ -1,6 +1,6 @@
 # Z1716: After a trusted start on a fast clock, a later twin is adopted, and both sign rivals
 
-> 2027-01-09, `d4ce3c25`. Rank 1. **Partly fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 1. **Fixed.**
 
 ## How it showed
 
@@ -8,24 +8,16 @@ A model found it, while testing the fixes that followed `d4ce3c25`. A validator 
 
 ## The cause
 
-Every twin within that hour seemed earlier, and the operator's word was never spent, so each was adopted.
+Every twin within that hour seemed earlier, and the operator's word was never spent. A first fix spent it on one rival, which could still be a later twin that had voted.
 
 ## The fix
 
-A trusted start outranks the rival, only once, and tells every peer. A voter also tells any peer that lacks its tenure. So a rival that still runs finds that it has been replaced.
-
-Deleting the rule was tried first. A validator that is trusted after booting the wrong disk then stalls, in both `a_copys_feed_does_not_stand…` traps.
-
-The two can still both vote until one has asked a peer, which is what is left of [U2](U2-a-twin-goes-unnoticed.md). The model does not have this rule, and no tester has attacked it.
+Joining uses the word up, [as it now takes a tenure](Z1715-lantern-trust-adopts-the-tenure-of-a.md). Until then the start dates itself by the time that its peers allow, and recovers for a rival that began later.
 
 ## What it cost
 
-One of the two recovers again, or both. If that befalls more than `f` keys at once, they wait for their operators.
+A trusted start on a slow clock may recover for an earlier rival.
 
 ## Tests
 
-`a_trusted_start_and_a_waiting_standby…` in `traps/rivals.rs`, which catches the planted bug `trust-adopts-a-standbys-tenure`. No test has a fast clock.
-
-## What is left
-
-A second model found this by reading. An unspent word never expires. So on a fast clock the first later twin is still passed over, even if it has voted. The word should end once the start has joined, and has heard its peers.
+`a_trusted_start_on_a_fast_clock_passes_no_later_twin` in `traps/rivals.rs`, with a planted bug, and the model's flaw `WordLasts`.

@@ -1,15 +1,23 @@
 # Z1718: With an anchor, both commands of the guide's way out of Z1672 are refused
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Open.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
 
-A model found it, while testing the fixes that followed `d4ce3c25`. This is its report, with that code's line numbers.
+## How it showed
 
-Beside a dark peer, an anchored validator gives way to a standby on a second primary, which never votes. The operator does as `/ready` and anchors.md say.
-`recover --accept-loss` says "not in the middle of a recovery", and `trust --despite-loss` says "just start". Started, it stays `recovering`, and nothing is paid in 45 s. The first error does hint at the detour that works.
+A model found it, while testing the fixes that followed `d4ce3c25`. Beside a dark peer, an anchored validator gave way to a standby on a second primary, which never voted. `recover --accept-loss` then said "not in the middle of a recovery", and `trust --despite-loss` said "just start".
 
-- **Promise:** B7, N11, and anchors.md: "Two processes that share no anchor".
-- **Older build:** it has no such way out (not run). **Control:** start it for 12 s and stop it, before the commands. With no anchor they work at once.
-- **Cause:** d2c65d03's `Record::Suspect` in `yield_to_rival` leaves the log untrusted, and not recovering, until the next load.
-- **The tester's idea for a fix:** let `--accept-loss` take a log that ends in a recovery and `Suspect`, or add the step to the guide.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1718_anchored_way_out_is_refused.py) shows it.
+Giving way logged `Suspect`, so that the next load would take the fence. A loss cannot be accepted after that record. And the log's tenure was still below the standby's.
+
+## The fix
+
+A process that ends logs no `Suspect`, since any start takes a new fence. A trusted start after an accepted loss signs a tenure, as [one with no anchor](Z1715-lantern-trust-adopts-the-tenure-of-a.md) does, once enough peers show no rival from after it gave way.
+
+## What it cost
+
+Nothing. A standby that takes another fence after the validator gave way is not covered by the word: the validator recovers, and the two commands must be given again.
+
+## Tests
+
+`an_anchored_process_that_gave_way_takes_its_operators_word_at_once` in `traps/rivals.rs`.

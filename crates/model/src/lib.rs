@@ -14,6 +14,7 @@
 //! - [`takeover`] has a row that is restored after a standby has taken over, and the peers that know better.
 //! - [`tenure`] has those peers lose their disks, and learn again of a successor or an enrolment.
 //! - [`denials`] has them doubt their disks, or be replaced themselves, while a replaced process asks them.
+//! - [`rivals`] has two processes with one key and no anchor, on any clocks.
 //! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`shares`] has the shares of a short receipt, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
@@ -33,6 +34,7 @@ pub mod doubt;
 pub mod lanes;
 pub mod parts;
 pub mod payments;
+pub mod rivals;
 pub mod rosters;
 pub mod seals;
 pub mod send_log;
@@ -88,6 +90,7 @@ impl Searchable for checkpoints::Scenario {}
 impl Searchable for denials::Scenario {}
 impl Searchable for doubt::Scenario {}
 impl Searchable for seals::Scenario {}
+impl Searchable for rivals::Scenario {}
 impl Searchable for rosters::Scenario {}
 impl Searchable for send_log::Scenario {}
 impl Searchable for shares::Scenario {}

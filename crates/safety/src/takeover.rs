@@ -76,7 +76,7 @@ impl Safety {
         let own = self.takeovers.asked.get(&self.me)?;
         let has_joined = self.tenancy.is_established && self.given_up_until().is_none();
         (self.wal.is_anchored() && (has_joined || !self.is_doubting()))
-            .then_some(*own + Duration(1))
+            .then_some(self.given_up_until().unwrap_or_default().max(*own) + Duration(1))
     }
 
     /// As the peer that is asked: refuses if `asker` has asked for a fence `from` that time on.

@@ -3,7 +3,7 @@
 //! A [`Tenure`] is a process's signed word that it has the key from some fence on, with an anchor or without. Only its own
 //! validator can sign one, so it can be taken from anybody. Each validator logs the greatest that it has seen of every key.
 //!
-//! 1. A process signs one for each fence, and at its first start with an anchor. While it has a fence, it signs again whenever it
+//! 1. A process signs one for each fence, at its first start with an anchor, and as `tenure/rivals.rs` says. While it has a fence, it signs again whenever it
 //!    is shown a greater one in its name.
 //! 2. It *tells* its peers. Each logs the tenure, and answers with all that it holds. An answer stops counting when its sender is
 //!    found to have begun another tenure, since that may be on an empty disk.
@@ -36,10 +36,10 @@ mod rivals;
 
 use crate::{
     Record, Safety, WallTime,
-    evidence::{Memory, Speaker, Tally},
+    evidence::{Memory, Speaker, Tally, consents_needed},
 };
 use lantern_protocol::{
-    Signed, ValidatorId, Verify,
+    Digest, Signed, ValidatorId, Verify,
     wire::{Phase, RequestError, Tenure, Tenures},
 };
 use std::{collections::BTreeMap, ops::RangeInclusive};
@@ -107,11 +107,22 @@ pub(crate) struct Tenancy {
     pub left_at: Option<WallTime>,
     /// When the key was enrolled in this process's anchor, if its file says.
     enrolled_at: Option<WallTime>,
-    /// Whether this start has its operator's word that the disk holds every vote.
-    is_vouched: bool,
+    /// Its operator's word about the disk, until it joins.
+    word: Option<rivals::Word>,
+    /// What tells this process's tenures from any other's.
+    nonce: u64,
 }
 
 impl Tenancy {
+    /// The `secret` is random, and new for each start.
+    pub fn new(secret: &[u8]) -> Self {
+        let hash = Digest::of(&[b"tenures", secret]).0;
+        Self {
+            nonce: u64::from_le_bytes(*hash.first_chunk().expect("a hash has eight bytes")).max(1),
+            ..Self::default()
+        }
+    }
+
     pub fn replay(&mut self, me: ValidatorId, tenures: Vec<Signed<Tenure>>) {
         for signed in tenures {
             self.alone_at.take_if(|_| signed.signer == me);
@@ -184,6 +195,9 @@ impl Safety {
     /// Whether its last tenure no longer describes it.
     fn needs_tenure(&self) -> bool {
         match self.fence_to_request() {
+            None if self.takes_key_on_trust() => {
+                self.tenancy.word == Some(rivals::Word::Given) || self.rival_tenure().is_some()
+            }
             None => {
                 let is_signed = self.tenure_of(self.me).is_some_and(|it| it.is_anchored);
                 (self.wal.is_anchored() && !is_signed)
@@ -208,7 +222,7 @@ impl Safety {
             // A liar could keep one from a fast clock, and pass it off as a successor's later. A standby that reaches too few
             // peers to tell signs one with no date and no fence, which any later process's outranks.
             let may_sign = match now {
-                Some(now) => fence <= Some(now + self.max_skew()),
+                Some(now) => fence <= Some(now + self.max_skew()) && !self.is_fence_stale(now),
                 None => is_anchored && fence.is_some() && last.attested > 0,
             };
             if !may_sign {
@@ -231,13 +245,18 @@ impl Safety {
                 since: match fence {
                     Some(_) if now.is_none() => last.since.saturating_add(1),
                     Some(fence) => fence.0.max(last.since.saturating_add(1)),
+                    None if self.takes_key_on_trust() => now?.0.max(last.since.saturating_add(1)),
                     None => self.takeovers.asked.get(&self.me)?.0,
                 },
                 is_anchored,
-                fence: fence.unwrap_or_default().0,
+                fence: match is_anchored {
+                    true => fence.unwrap_or_default().0,
+                    false => self.tenancy.nonce,
+                },
                 cleared: self.take_clearance(now).0,
             };
             self.tenancy.signed_for = fence;
+            self.tenancy.word = self.tenancy.word.and(Some(rivals::Word::Signed));
             self.tenancy.told.clear();
             let signed = self.sign(tenure);
             self.tenancy.supersede(&signed);
@@ -278,11 +297,8 @@ impl Safety {
         let memory = answer.map(|it| self.memory_of(it.speaker));
         match self.fence_to_request() {
             Some(_) => memory != Some(Memory::Voter),
-            None => {
-                self.wal.is_anchored()
-                    && !self.is_doubting()
-                    && !memory.is_some_and(Memory::is_sure)
-            }
+            None if !self.wal.is_anchored() => self.takes_key_on_trust() && memory.is_none(),
+            None => !self.is_doubting() && !memory.is_some_and(Memory::is_sure),
         }
     }
 
@@ -320,6 +336,7 @@ impl Safety {
             Some(_) => (is_kept || self.will_keep(answers)) && self.tally(answers).has_voters(),
             None if self.is_enrolling() => is_kept,
             None if self.wal.is_anchored() => self.tally(answers).has_consents(),
+            None if self.takes_key_on_trust() => answers.len() >= consents_needed(&self.network),
             None => self.later_rival().is_none(),
         }
     }
@@ -355,7 +372,7 @@ impl Safety {
 
     /// It is about to join.
     pub(crate) fn settle_tenure(&mut self) {
-        self.tenancy.left_at = None;
+        (self.tenancy.left_at, self.tenancy.word) = (None, None);
         self.tenancy.denials.on_joined();
         if self.is_enrolling() && self.is_tenure_kept() {
             self.log_established(true);

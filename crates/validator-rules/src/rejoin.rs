@@ -401,6 +401,7 @@ impl Rejoin {
         let is_fence_confirmed = self.confirm_fence(replica);
         let wants_fence = !is_fence_confirmed
             || self.is_fence_far(replica)
+            || replica.safety().is_fence_stale(replica.now().wall)
             || replica.safety().may_fence_in_doubt();
         if wants_fence && is_clock_fit_to_fence(replica) {
             replica.take_fence();

@@ -1,6 +1,13 @@
 //! Another process that has taken the key, where no anchor can say so: there is none, or it has two primaries, or the key has left it.
 //!
-//! Such a process signs a tenure before it votes, and leaves it with `2f + 1` peers. One that is shown it stops voting.
+//! 1. Whatever takes the key signs a tenure, above all that it is shown, and leaves that with its peers before it votes. So does a
+//!    start on its operator's word, and joining uses the word up.
+//! 2. No two processes with no anchor sign the same tenure, since each puts a number of its own in it.
+//! 3. One that has joined never signs again without a new fence. If it is shown a greater tenure, it stops voting.
+//! 4. A fence that has passed does not cover what a rival has signed since. So no tenure is the first for such a fence, or outranks
+//!    a rival's with it.
+//!
+//! So of two processes that have joined, one holds the lesser tenure, and stops once it asks a peer that has the other.
 //! That is only a net. Nothing here stops a process that reaches none of those peers, and it may vote until it has asked one.
 
 use crate::{Record, Safety, WallTime, recovery::Loss};
@@ -8,6 +15,13 @@ use lantern_protocol::{
     Verify as _,
     wire::{Tenure, Tenures},
 };
+
+/// How far a start has got with its operator's word that the disk holds every vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Word {
+    Given,
+    Signed,
+}
 
 impl Safety {
     /// Takes only the greatest tenure in our own name from a peer's `answer`. Returns whether that peer says that there is a rival.
@@ -25,39 +39,49 @@ impl Safety {
     /// A tenure that it has been shown, and that its last recovery did not make up for.
     pub fn later_rival(&self) -> Option<Tenure> {
         // An older build recovered with no tenure. An incarnation is the lesser guide, since it may be from a fast clock.
-        let recovered_at = match self.tenure_of(self.me) {
-            Some(own) => own.since,
-            None => self.position().incarnation.min(self.fence().0),
-        };
+        let recovered_at = self.position().incarnation.min(self.fence().0);
+        let has_tenure = self.tenure_of(self.me).is_some();
         self.rival_tenure()
             .filter(|&it| match self.wal.is_anchored() {
                 true => self.is_successor(it),
-                false => it.attested.max(it.since) > recovered_at,
+                false => has_tenure || it.attested.max(it.since) > recovered_at,
             })
     }
 
     /// This start follows `lantern trust`.
     pub fn note_vouched(&mut self) {
-        self.tenancy.is_vouched = true;
+        self.tenancy.word = Some(Word::Given);
     }
 
-    /// By that word, a `rival` from before this start never voted, as when the wrong disk was booted. But it may still run. So this
-    /// log outranks it, so that they differ, and the word is spent. Returns whether it did. The word says nothing of an anchor.
-    pub fn pass_over_rival(&mut self, rival: Tenure) -> bool {
-        let may_pass = self.tenancy.is_vouched && !rival.is_anchored && !self.wal.is_anchored();
-        if may_pass {
-            self.tenancy.is_vouched = false;
-            let since = rival.since.saturating_add(1);
-            self.log_tenure(self.sign(Tenure { since, ..rival }));
+    /// Whether it takes the key on that word, with no fence. With an anchor, the word covers only the rivals of a recovery that
+    /// was given up.
+    pub fn takes_key_on_trust(&self) -> bool {
+        let is_covered = match self.wal.is_anchored() {
+            true => self.given_up_until().is_some() && !self.may_be_replaced(),
+            false => !self.is_barred(),
+        };
+        self.tenancy.word.is_some() && self.fence_to_request().is_none() && is_covered
+    }
+
+    /// Rule 4: whether it must [take another fence](Self::take_fence) before it signs.
+    pub fn is_fence_stale(&self, now: WallTime) -> bool {
+        let signed_until = (self.tenure_of(self.me))
+            .filter(|_| self.rival_tenure().is_none() && !self.tenancy.is_undated)
+            .map(|own| WallTime(own.since));
+        let fence = self.fence_to_request();
+        fence > signed_until && fence < Some(now) && !self.is_barred()
+    }
+
+    /// Stops voting for that rival's sake, until it has recovered. The caller must drop all work that it began as a voter,
+    /// and load the log again, unless the process `ends`.
+    pub fn yield_to_rival(&mut self, now: WallTime, ends: bool) {
+        if !self.wal.is_anchored() {
+            return self.begin_recovery(now, Loss::Possible);
         }
-        may_pass
-    }
-
-    /// Stops voting for that rival's sake, until it has recovered. The caller must drop all work that it began as a voter.
-    pub fn yield_to_rival(&mut self, now: WallTime) {
-        self.begin_recovery(now, Loss::Possible);
-        if self.wal.is_anchored() {
-            // As after a claim, its next load takes the fence, once the quarantine is over.
+        // As after a claim, its next load takes the fence, once the quarantine is over. This one only says which rivals an
+        // operator may give up, and their clocks may be Δ ahead.
+        self.begin_recovery(now + self.max_skew(), Loss::Possible);
+        if !ends {
             self.wal.append(Record::Suspect);
         }
     }

@@ -6,7 +6,7 @@ use super::{
 };
 use lantern_protocol::{
     Signed,
-    wire::{Request, Tenure},
+    wire::{Reply, Request, Tenure},
 };
 use lantern_sim::Party;
 use lantern_validator_rules::anchor::Row;
@@ -155,6 +155,20 @@ fn so_is_one_with_no_date_once_the_key_has_run_with_no_anchor() {
     joins(&mut cluster, 0);
 }
 
+/// What a process on a second primary signs as it takes its fence.
+fn anchored_tenure(cluster: &Cluster, attested: u64) -> Signed<Tenure> {
+    let founding = &cluster.founding;
+    let fence = attested + founding.network.parameters().skew_ms;
+    let tenure = Tenure {
+        attested,
+        since: fence,
+        is_anchored: true,
+        fence,
+        cleared: 0,
+    };
+    Signed::new(&founding.network, 0, &founding.keys[0], tenure)
+}
+
 /// Bug Z1670. Just after the first process has asked its peers, one on a second primary tells them of itself.
 #[test]
 fn a_restart_or_a_break_just_before_a_twins_tenure_does_not_hide_it() {
@@ -169,17 +183,7 @@ fn a_restart_or_a_break_just_before_a_twins_tenure_does_not_hide_it() {
         joins(&mut cluster, 0);
         bob_pays(&mut cluster, HONEST);
 
-        let founding = cluster.founding.clone();
-        let attested = cluster.time(0).wall - age;
-        let fence = attested + founding.network.parameters().skew_ms;
-        let tenure = Tenure {
-            attested,
-            since: fence,
-            is_anchored: true,
-            fence,
-            cleared: 0,
-        };
-        let signed = Signed::new(&founding.network, 0, &founding.keys[0], tenure);
+        let signed = anchored_tenure(&cluster, cluster.time(0).wall - age);
         cluster.tell(0, 3..4, Request::Tenure(signed.clone()));
         cluster.run(6_000);
         bob_pays(&mut cluster, HONEST);
@@ -257,6 +261,144 @@ fn a_trusted_start_and_a_waiting_standby_do_not_both_go_on_to_vote() {
     cluster.run(60_000);
     let voters = [0, standby].into_iter().filter(|&it| cluster.is_voting(it));
     assert_eq!(voters.count(), 1);
+}
+
+/// Beside a dark validator, validator 0 is stopped, and a standby tells the others of itself, and waits.
+fn beside_a_waiting_standby() -> (Cluster, Party) {
+    let mut cluster = honest_cluster();
+    let standby = empty_twin(&mut cluster);
+    [0, LIAR].into_iter().for_each(|it| cluster.crash(it));
+    cluster.start(standby);
+    cluster.run(30_000);
+    (cluster, standby)
+}
+
+/// Bug Z1715. They start in the same millisecond, and hear the same.
+#[test]
+fn two_trusted_copies_do_not_both_go_on_to_vote() {
+    for follows_a_standby in [true, false] {
+        let mut cluster = honest_cluster();
+        if follows_a_standby {
+            let standby;
+            (cluster, standby) = beside_a_waiting_standby();
+            cluster.crash(standby);
+        }
+        let copies = [0, cluster.add_twin(0)];
+        copies.into_iter().for_each(|it| cluster.vouch_for_disk(it));
+        cluster.run(30_000);
+        let voters = copies.into_iter().filter(|&it| cluster.is_voting(it));
+        assert!(voters.count() < 2, "both vote");
+    }
+}
+
+/// Bug Z1715. Each boot of the wrong disk reaches another peer.
+#[test]
+fn a_trusted_start_passes_every_earlier_process() {
+    let (mut cluster, standby) = beside_a_waiting_standby();
+    cluster.crash(standby);
+    let founding = cluster.founding.clone();
+    let mut tenure = cluster.validator(1).safety().tenure_of(0).unwrap();
+    let mut tell_of_another = |cluster: &mut Cluster, peer| {
+        tenure.since += 5_000;
+        let signed = Signed::new(&founding.network, 0, &founding.keys[0], tenure);
+        cluster.tell(0, [peer], Request::Tenure(signed));
+        cluster.run(5_000);
+    };
+    tell_of_another(&mut cluster, 2);
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+    tell_of_another(&mut cluster, 1);
+    assert!(cluster.is_voting(0), "it recovers");
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Bug Z1716.
+#[test]
+fn a_trusted_start_on_a_fast_clock_passes_no_later_twin() {
+    for is_cut_off in [false, true] {
+        let mut cluster = honest_cluster();
+        cluster.skew(0, 3_600_000);
+        if is_cut_off {
+            cluster.isolate(0);
+        }
+        cluster.vouch_for_disk(0);
+        cluster.run(3_000);
+        cluster.skew(0, if is_cut_off { 3_600_000 } else { 0 });
+        let twin = empty_twin(&mut cluster);
+        cluster.isolate(0);
+        (1..4).for_each(|peer| cluster.mend(twin, peer));
+        cluster.start(twin);
+        joins(&mut cluster, twin);
+        cluster.crash(twin);
+        cluster.heal();
+        cluster.run(5_000);
+        assert!(!cluster.is_voting(0), "it votes without the twin's locks");
+    }
+}
+
+/// Bug Z1860. The standby takes its fence, and then the first process helps to certify a payment, and stops.
+#[test]
+fn a_standby_that_was_cut_off_recovers_what_was_signed_meanwhile() {
+    let mut cluster = honest_cluster();
+    let standby = empty_twin(&mut cluster);
+    (1..4).for_each(|peer| cluster.cut(standby, peer));
+    cluster.start(standby);
+    cluster.run(30_000);
+
+    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
+    let vote = |cluster: &mut Cluster, voter| {
+        let reply = cluster.ask(voter, Request::Vote(batch.clone()));
+        matches!(reply, Some(Reply::Vote { .. }))
+    };
+    assert!(vote(&mut cluster, 0));
+    cluster.crash(0);
+    cluster.heal();
+    joins(&mut cluster, standby);
+    assert!(!vote(&mut cluster, 1), "a forgotten vote can still count");
+}
+
+/// Bug Z1719. They cannot end their recoveries until the dark one is back.
+#[test]
+fn of_two_that_recover_together_one_gives_way_before_either_votes() {
+    for lead in [0, 30, 1_000, 3_000, 20_000] {
+        let mut cluster = honest_cluster();
+        let twin = empty_twin(&mut cluster);
+        cluster.crash(LIAR);
+        cluster.wipe(0);
+        for process in [0, twin] {
+            cluster.reboot(process);
+            cluster.start(process);
+            cluster.run(lead);
+        }
+        cluster.run(30_000);
+        let left = [0, twin].into_iter().filter(|&it| !cluster.has_yielded(it));
+        let [winner] = Vec::from_iter(left)[..] else {
+            panic!("both or neither gave way");
+        };
+        cluster.start(LIAR);
+        joins(&mut cluster, winner);
+    }
+}
+
+/// Bug Z1718. The twin is on a second primary, with a clock that is a little ahead.
+#[test]
+fn an_anchored_process_that_gave_way_takes_its_operators_word_at_once() {
+    let mut cluster = anchored();
+    cluster.crash(LIAR);
+    cluster.run(10_000);
+    let signed = anchored_tenure(&cluster, cluster.time(0).wall + 1_900);
+    cluster.tell(0, 1..3, Request::Tenure(signed));
+    assert!(cluster.run_until(6_000, |it| it.has_yielded(0)));
+
+    cluster.accept_loss(0);
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+    cluster.run(10_000);
+    bob_pays(&mut cluster, HONEST);
+    cluster.crash(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
 }
 
 /// Bug Z1677.

@@ -2,16 +2,16 @@
 //! `tenure/rivals.rs` in `lantern-safety` has the rule.
 //!
 //! A rival that began while we ran is taken to be alive, so we give way for good. To recover would stop it in turn, and so on for
-//! ever, with a moment each time in which both vote. For an earlier one, we recover.
+//! ever, with a moment each time in which both vote. For an earlier one, we recover. Either is safe, so a wrong clock costs only time.
 //!
 //! With an anchor, an earlier one may be a standby that never joined, whose tenure a liar has kept. One that has joined is shown
 //! by more than `f` peers, so only that counts, as in a roll call.
 
-use super::skew;
+use super::{is_clock_fit_to_fence, skew};
 use crate::{Audience, event::Event, net::Net, replica::Replica, tuning::rejoin::LOOKOUT_INTERVAL};
 use lantern_protocol::{
     ValidatorId,
-    wire::{ASK_TENURES, Phase, Request, Tenures},
+    wire::{ASK_TENURES, Phase, Request, Tenure, Tenures},
 };
 use lantern_safety::{Duration, Instant, Now, Pending, WallTime};
 use std::collections::BTreeSet;
@@ -32,6 +32,14 @@ pub(crate) struct Lookout {
     is_alarmed: bool,
     /// Opens once any anchor has confirmed this process in spite of its rival, which therefore does not share that anchor.
     confirmation: Option<Pending<()>>,
+}
+
+/// What to do about a rival.
+enum Verdict {
+    /// Our own tenure will outrank it, or our peers' consents will decide.
+    GoOn,
+    Recover,
+    GiveWay,
 }
 
 impl Lookout {
@@ -65,51 +73,74 @@ impl Lookout {
         }
     }
 
-    /// Returns whether the validator has stopped for a rival.
+    /// Returns whether the validator has stopped for a rival, and so must sign no tenure.
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net) -> bool {
         self.ask(replica, net);
         self.tell(replica, net);
-        let safety = replica.safety();
-        let needs_fence = safety.phase() == Phase::Recovering || safety.is_doubting();
-        if needs_fence {
-            // That waits for a clock that is far out to be set.
-            self.began.wall = self.began_by_own_clock(replica);
+        if !replica.is_voting() {
+            // That may wait for a clock that is far out to be set.
+            self.began.wall = self.began_by(replica, replica.own_clock());
         }
-        let is_asking_anyway = needs_fence || safety.is_calling_roll();
-        let Some(rival) = safety.later_rival().filter(|_| !is_asking_anyway) else {
+        let safety = replica.safety();
+        let Some(rival) = safety.later_rival().filter(|_| !safety.is_calling_roll()) else {
             self.informers.clear();
             return false;
         };
 
-        // Its fence is Δ ahead of its clock, which may be Δ ahead of ours. But one that so many hold would hardly have let
-        // our start or roll call end, so it gets the benefit of that doubt.
-        let is_widely_held = self.informers.len() > replica.network().faults();
-        let margin = match is_widely_held && safety.wal().is_anchored() {
-            true => Duration::ZERO,
-            false => skew(replica) * 2,
-        };
-        if WallTime(rival.since) > self.began_at(replica) + margin && replica.is_voting() {
-            let wal = safety.wal();
-            let confirmation = self.confirmation.get_or_insert_with(|| wal.hold(()));
-            if wal.is_anchored() && !wal.is_durable(confirmation) {
-                net.request_round(replica);
-                return false;
-            }
-            replica.count(Event::GaveWay);
-        } else {
-            let may_be_pocketed = rival.is_anchored && !is_widely_held;
-            let is_judged = safety.wal().is_anchored() && (may_be_pocketed || !replica.is_voting());
-            if is_judged {
-                return false;
-            }
-            if replica.pass_over_rival(rival) {
-                self.untold.extend(replica.others());
-                return false;
+        match self.judge(replica, rival) {
+            Verdict::GoOn => return false,
+            Verdict::Recover => replica.yield_to_rival(false),
+            Verdict::GiveWay => {
+                let wal = safety.wal();
+                let confirmation = self.confirmation.get_or_insert_with(|| wal.hold(()));
+                if wal.is_anchored() && !wal.is_durable(confirmation) {
+                    net.request_round(replica);
+                    return needs_fence(replica);
+                }
+                replica.count(Event::GaveWay);
+                if !needs_fence(replica) {
+                    replica.yield_to_rival(true);
+                }
             }
         }
-        replica.yield_to_rival();
         net.reload_at_once(replica);
         true
+    }
+
+    fn judge(&self, replica: &Replica, rival: Tenure) -> Verdict {
+        let (safety, since, skew) = (replica.safety(), WallTime(rival.since), skew(replica));
+        let is_anchored = safety.wal().is_anchored();
+        if replica.is_voting() {
+            // Its fence is Δ ahead of its clock, which may be Δ ahead of ours. But one that so many hold would hardly have let
+            // our start or roll call end, so it gets the benefit of that doubt.
+            let is_widely_held = self.informers.len() > replica.network().faults();
+            let margin = skew * if is_widely_held && is_anchored { 0 } else { 2 };
+            let began = (self.began.wall).max(self.began_by(replica, replica.own_clock()));
+            return if since > began + margin {
+                Verdict::GiveWay
+            } else if is_anchored && rival.is_anchored && !is_widely_held {
+                Verdict::GoOn
+            } else {
+                Verdict::Recover
+            };
+        }
+
+        let now = replica.now().wall;
+        let is_later = replica.is_clock_limited() && since > self.began_by(replica, now) + skew * 2;
+        if needs_fence(replica) {
+            // One from the future was signed when all clocks were fast.
+            let is_alive = is_later && since <= now + skew * 3 && is_clock_fit_to_fence(replica);
+            return if is_alive && !safety.is_barred() {
+                Verdict::GiveWay
+            } else {
+                Verdict::GoOn
+            };
+        }
+        match safety.takes_key_on_trust() {
+            true if !is_later => Verdict::GoOn,
+            false if is_anchored => Verdict::GoOn,
+            _ => Verdict::Recover,
+        }
     }
 
     fn ask(&mut self, replica: &Replica, net: &mut Net) {
@@ -122,15 +153,12 @@ impl Lookout {
         let mut peers = Vec::from_iter(replica.others());
         if std::mem::take(&mut self.is_alarmed) {
             peers.retain(|peer| !self.informers.contains(peer));
-        } else if replica.is_voting() {
+        } else if replica.is_voting() || needs_fence(replica) {
             peers.retain(|&peer| net.reaches(peer, now));
             self.questions += 1;
             let nth = self.questions.checked_rem(peers.len());
             peers = Vec::from_iter(nth.map(|nth| peers[nth]));
-        } else if safety.wal().is_anchored()
-            || safety.is_doubting()
-            || safety.phase() == Phase::Recovering
-        {
+        } else if safety.wal().is_anchored() {
             // It must tell its tenure, and learns as much from that.
             return;
         }
@@ -152,12 +180,12 @@ impl Lookout {
         }
     }
 
-    /// The later of what the clock said then, and what it now makes of that moment.
-    fn began_at(&self, replica: &Replica) -> WallTime {
-        self.began.wall.max(self.began_by_own_clock(replica))
+    /// When it began, by a clock that reads `now`.
+    fn began_by(&self, replica: &Replica, now: WallTime) -> WallTime {
+        now - Duration(replica.now().steady.0 - self.began.steady.0)
     }
+}
 
-    fn began_by_own_clock(&self, replica: &Replica) -> WallTime {
-        replica.own_clock() - Duration(replica.now().steady.0 - self.began.steady.0)
-    }
+fn needs_fence(replica: &Replica) -> bool {
+    replica.safety().phase() == Phase::Recovering || replica.safety().is_doubting()
 }

@@ -22,6 +22,8 @@ pub(crate) struct Telling {
     peers: BTreeMap<ValidatorId, Exchange>,
     /// Whether the operator has been told that a copy may run.
     has_warned: bool,
+    /// Likewise, that the key is barred.
+    was_barred: bool,
 }
 
 #[derive(Debug)]
@@ -58,14 +60,13 @@ impl Telling {
         let (_, question) = exchange.asked.take().expect("it was asked");
         exchange.is_older = answer == Err(RequestError::NotKept);
         if let Ok(tenures) = answer {
-            let was_barred = replica.safety().is_barred();
             let was_told = replica.safety().has_told(peer);
             exchange.lacks_ours = !replica.take_tenures(peer, question, tenures);
             let is_repeat = was_told && replica.safety().has_told(peer);
             if !is_repeat && !replica.is_voting() {
                 exchange.ask_at = replica.now().steady + REPORT_INTERVAL;
             }
-            if replica.safety().is_barred() && !was_barred {
+            if replica.safety().is_barred() && !std::mem::replace(&mut self.was_barred, true) {
                 replica.count(Event::Barred);
             }
             if replica.safety().suspects_copy() && !std::mem::replace(&mut self.has_warned, true) {

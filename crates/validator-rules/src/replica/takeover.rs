@@ -64,12 +64,8 @@ impl Replica {
         self.safety.look_for_rival(answer)
     }
 
-    pub fn pass_over_rival(&mut self, rival: Tenure) -> bool {
-        self.safety.pass_over_rival(rival)
-    }
-
-    pub fn yield_to_rival(&mut self) {
-        self.safety.yield_to_rival(self.own_clock);
+    pub fn yield_to_rival(&mut self, ends: bool) {
+        self.safety.yield_to_rival(self.own_clock, ends);
         self.count(Event::OldDisk);
         // With an anchor, it is the next load that begins the recovery.
         if !self.safety.wal().is_anchored() {

@@ -1,0 +1,32 @@
+//! Of two processes with one key and no anchor, one stops, whatever their clocks read. Each rule of that is needed.
+
+mod common;
+
+use common::{breaks, holds};
+use lantern_model::rivals::{Flaw::*, *};
+
+#[test]
+fn one_of_two_stops() {
+    for trusted in 0..=2 {
+        let flaw = None;
+        holds(&format!("{trusted} trusted"), Scenario { trusted, flaw });
+    }
+}
+
+/// Bugs Z1715, Z1716 and Z1860.
+#[test]
+fn each_rule_is_needed() {
+    for (trusted, weakened, property) in [
+        (2, NoNonce, ONE_STOPS),
+        (1, TrustTellsNobody, ONE_STOPS),
+        (1, WordLasts, NOTHING_EARLIER_IS_MISSED),
+        (0, FenceLasts, NOTHING_EARLIER_IS_MISSED),
+    ] {
+        let flaw = Some(weakened);
+        breaks(
+            &format!("{weakened:?}"),
+            Scenario { trusted, flaw },
+            property,
+        );
+    }
+}
