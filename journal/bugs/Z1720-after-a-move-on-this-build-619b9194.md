@@ -1,15 +1,23 @@
 # Z1720: After a move on this build, 619b9194 takes the farewell for a copy, and does not recover
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Open.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
 
-A model found it, while testing the fixes that followed `d4ce3c25`. This is its report, with that code's line numbers.
+## How it showed
 
-Leave and enrol on this build, and go back. The validator stays `recovering`, and falsely logs "another process has run with this key and no anchor".
-With `joined`, it first votes on this build and goes back well, but stalls in the same way at its next lost disk. I did not try the `enrol --alone` that it asks for.
+A model found it, while testing the fixes that followed `d4ce3c25`. After a move to another anchor, the validator went back to `619b9194`. It stayed `recovering`, and said that another process had run with no anchor.
 
-- **Promise:** D77, N8, N11, N12.
-- **Older build:** a move on d4ce3c25 passes. **Control:** 619b9194's own commands make the move.
-- **Cause:** `Tenure::farewell` has `since = cleared + 1`. This build's `Past::note` takes the 1 off again. The older one does not, so `unanchored > cleared`.
-- **The tester's idea for a fix:** have the next enrolment clear the farewell's `since`, with care for the rank of the next farewell. Give the step under going back, for a key that has not yet joined.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1720_going_back_after_a_move.py) shows it. CI does not play that.
+A farewell stands one past what its enrolment had cleared, so that older peers keep it. This build took that one off again, and the older one does not.
+
+## The fix
+
+That subtraction is deleted, and the next enrolment clears the farewell. `lantern anchor leave` logs the same clearance, in case the older build makes the first start.
+
+## What it cost
+
+Nothing. If the store is also lost before that first start, the older build needs `--alone`.
+
+## Tests
+
+`an_enrolment_clears_the_farewell_before_it` in `traps/rivals.rs`. Only the tester's script ran the older build.

@@ -1,14 +1,25 @@
 # Z1721: After the upgrade, a current key file is barred at its next lost disk
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Open.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
 
-A model found it, while testing the fixes that followed `d4ce3c25`. This is its report, with that code's line numbers.
+## How it showed
 
-On 619b9194 the key left an anchor, ran with none, and enrolled again. The rolling upgrade goes well, which hides it. After a lost disk, `/ready` falsely says "this key has left this anchor", and it does not vote.
-The changelog and Z1671's page admit this as the fix's cost. But it breaks the fixed baseline, and the README's known issues lack it.
+A model found it, while testing the fixes that followed `d4ce3c25`. On `619b9194` a key left an anchor, ran with none, and enrolled again. After the upgrade and a lost disk, it said "this key has left this anchor".
 
-- **Promise:** N12, N11. **Older build:** d4ce3c25 recovers. **Control:** it did not run between the two anchors.
-- **Cause:** `is_barred` dates an undated file to 0 while the log is enrolling.
-- **The tester's idea for a fix:** let `anchor setup` date the file by the tenure of a log that has joined, which a stale copy cannot better. Or list it as open.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1721_current_key_is_barred.py) shows it. CI does not play that.
+Such a key file does not say which leaving it follows. [Only its log did](Z1671-an-undated-key-is-not-barred.md), and that was lost.
+
+## The fix
+
+At each plain restart, a validator with such a file copies that fact from its log into a second row of its anchor. An anchor that the key has left holds only what was true before, however it is restored.
+
+To have `anchor setup` write it to the key file was weighed. But the store is locked while the validator runs, and standbys' copies would lack it.
+
+## What it cost
+
+One more request at each load, for such a key. One that loses its disk before its first plain restart on this build is still barred, until it leaves and enrols again. Nothing then tells it from a stale copy.
+
+## Tests
+
+`an_older_builds_key_file_outlives_its_disk…` in `cli/tests/anchor/tables.rs`.

@@ -20,8 +20,9 @@ Tenures already form one order, since each is signed above all that its signer w
 - A trusted start signs and lodges a tenure like any other. That deleted `pass_over_rival`, the one way to sign after joining.
 - A voter stops for any greater tenure. That deleted a comparison of times. A random number in the field that only anchors use keeps two from being equal, so the wire is unchanged.
 - A tenure is signed only for a fence that has not passed. That compares a clock with its own earlier reading.
+- A key file names the leaving that it follows, by its place in that order. That deleted its date.
 
-Clocks still choose between giving way and recovering, and either is safe. They also stop a trusted start that was cut off from passing a later twin, which only narrows the operator's word.
+Clocks still choose between giving way and recovering, and either is safe. They also stop a trusted start that was cut off from passing a later twin, which only narrows the operator's word. The words of `anchor leave` and `--alone` are still dated by the command's clock.
 
 ## What was weighed
 

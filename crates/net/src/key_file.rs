@@ -27,7 +27,7 @@ pub struct KeyFile {
     test: bool,
     anchor: Option<String>,
     anchor_id: Option<String>,
-    anchor_since: Option<Millis>,
+    anchor_after: Option<Millis>,
 }
 
 #[derive(Deserialize)]
@@ -37,10 +37,10 @@ struct Text {
     sealed: Option<Sealed>,
     anchor: Option<String>,
     anchor_id: Option<String>,
-    anchor_since: Option<Millis>,
+    anchor_after: Option<Millis>,
 }
 
-/// An anchor's name, its id, and when the key was enrolled in it.
+/// An anchor's name, its id, and the `attested` of the key's last leaving before it was enrolled there.
 type Enrolment<'a> = (&'a str, Option<&'a str>, Option<Millis>);
 
 /// A key file's `text` as far as its last other setting, and the comments that follow that.
@@ -59,13 +59,13 @@ fn without_anchor(text: &str) -> (&str, String) {
 
 /// The name goes last, where an older build looks for it.
 fn anchor_lines(enrolment: Option<Enrolment>) -> String {
-    let Some((name, id, since)) = enrolment else {
+    let Some((name, id, after)) = enrolment else {
         return String::new();
     };
-    let since = since.map(|it| format!("anchor_since = {it}\n"));
+    let after = after.map(|it| format!("anchor_after = {it}\n"));
     let id = id.map(|it| format!("anchor_id = {}\n", toml::Value::from(it)));
     let name = format!("anchor = {}\n", toml::Value::from(name));
-    String::from_iter([since, id, Some(name)].into_iter().flatten())
+    String::from_iter([after, id, Some(name)].into_iter().flatten())
 }
 
 impl KeyFile {
@@ -76,7 +76,7 @@ impl KeyFile {
             test,
             anchor: None,
             anchor_id: None,
-            anchor_since: None,
+            anchor_after: None,
         }
     }
 
@@ -87,7 +87,7 @@ impl KeyFile {
             test: true,
             anchor: None,
             anchor_id: None,
-            anchor_since: None,
+            anchor_after: None,
         }
     }
 
@@ -106,9 +106,9 @@ impl KeyFile {
         self.anchor.as_deref()
     }
 
-    /// The name of that anchor, the id that its table holds, and the time of enrolment. An older file has only the name.
+    /// The name of that anchor, the id that its table holds, and the leaving that the enrolment follows. An older file has only the name.
     pub fn enrolment(&self) -> Option<Enrolment<'_>> {
-        Some((self.anchor()?, self.anchor_id.as_deref(), self.anchor_since))
+        Some((self.anchor()?, self.anchor_id.as_deref(), self.anchor_after))
     }
 
     /// Durably names an anchor in the file at `path`, or none. Only the last lines are touched, so the key is never at risk, and
@@ -215,7 +215,7 @@ impl KeyFile {
             test: text.test,
             anchor: text.anchor,
             anchor_id: text.anchor_id,
-            anchor_since: text.anchor_since,
+            anchor_after: text.anchor_after,
         })
     }
 

@@ -15,6 +15,7 @@ use crate::{
     trouble::Trouble,
     writer,
 };
+use lantern_protocol::{Millis, time::WallTime};
 use lantern_store::Log;
 use lantern_validator_rules::{
     Anchoring, Continuity, Held, Input, Restore, RowVersions, Step,
@@ -62,10 +63,26 @@ impl Line {
         })
     }
 
-    /// Asks once. After a failure, it waits until the next try is due.
     fn ask(&mut self, swap: Option<Swap>) -> Option<(Row, RowVersions)> {
+        self.request(async |database| database.ask_with_versions(swap).await)
+    }
+
+    /// [`Database::note_enrolled_after`], until that is answered.
+    pub fn note_enrolled_after(&mut self, proved: Option<WallTime>) -> Option<Millis> {
+        loop {
+            if let Some(noted) = self.request(async |it| it.note_enrolled_after(proved).await) {
+                return noted;
+            }
+        }
+    }
+
+    /// Asks once. After a failure, it waits until the next try is due.
+    fn request<T>(
+        &mut self,
+        ask: impl AsyncFnOnce(&mut Database) -> Result<T, Problem>,
+    ) -> Option<T> {
         let (started, hub) = (Instant::now(), &self.hub);
-        let answer = self.runtime.block_on(self.database.ask_with_versions(swap));
+        let answer = self.runtime.block_on(ask(&mut self.database));
         let trouble = (answer.as_ref().err()).map(|why| Trouble::Unanswered(why.to_string()));
         self.failing_since = (answer.is_err()).then(|| self.failing_since.unwrap_or(started));
         let before = self.report(trouble.clone());

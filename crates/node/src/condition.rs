@@ -70,7 +70,7 @@ pub(crate) fn explain(bar: Bar) -> &'static str {
     match bar {
         Bar::Left => {
             "peers show that this key has left this anchor, so it will not vote; replace the key file and the `anchor` setting \
-             with the current ones. If these are current, check the clock, run `lantern anchor leave --lost`, and enrol again"
+             with the current ones. If these are current, run `lantern anchor leave --lost`, and enrol again while peers are up"
         }
         Bar::Enrolled => {
             "peers show that this key is enrolled in an anchor, so it will not vote without one; name the anchor and run \

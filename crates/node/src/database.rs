@@ -7,7 +7,7 @@
 //! No URL says for certain which table it leads to: that depends on the role, its schemas and any pooler. So the table has a
 //! random id, in its comment, which outlasts its rows and goes into a dump. Each request first checks that it has [the key's table](Table).
 
-use crate::{Config, files::now, stamp};
+use crate::{Config, stamp};
 use lantern_net::{FileError, KeyFile};
 use lantern_postgres::Servers;
 use lantern_protocol::{Digest, Millis, Network, decode, encode, time::WallTime};
@@ -172,8 +172,8 @@ pub(crate) struct Database {
     table: Table,
     /// The id in the key file, or else that of the table that last answered.
     id: Arc<Mutex<Option<String>>>,
-    /// When the key was enrolled, unless an older build did that.
-    pub enrolled_at: Option<Millis>,
+    /// The leaving that the key's enrolment follows, unless an older build enrolled it.
+    pub enrolled_after: Option<Millis>,
     connection: Option<PgConnection>,
 }
 
@@ -190,7 +190,8 @@ impl Database {
         if !is_test {
             servers = servers.with_verified_tls().map_err(Problem::Malformed)?;
         }
-        let (table, id, enrolled_at) = match key.enrolment().filter(|it| it.0 == servers.name()) {
+        let (table, id, enrolled_after) = match key.enrolment().filter(|it| it.0 == servers.name())
+        {
             None => (Table::Any, None, None),
             Some((_, None, _)) => (Table::ByRow, None, None),
             Some((_, id, time)) => (Table::ById, id.map(Into::into), time),
@@ -202,7 +203,7 @@ impl Database {
             key: format!("'{}', '{}'", hex::encode(network.id().0), hex::encode(me.0)),
             table,
             id: Arc::new(Mutex::new(id)),
-            enrolled_at,
+            enrolled_after,
             connection: None,
         }))
     }
@@ -229,15 +230,10 @@ impl Database {
         has_id.then_some(()).ok_or(Problem::NoTable)
     }
 
-    /// Enrols the key at `path` in the table that last answered, as of now.
-    pub fn enrol(&self, path: &Path) -> Result<(), FileError> {
-        self.name_table(path, Some(now().0))
-    }
-
-    /// Names the table that last answered in the key file at `path`, with the time that the key was `enrolled_at`.
-    pub fn name_table(&self, path: &Path, enrolled_at: Option<Millis>) -> Result<(), FileError> {
+    /// Names the table that last answered in the key file at `path`, with the leaving that the key was `enrolled_after`.
+    pub fn name_table(&self, path: &Path, enrolled_after: Option<Millis>) -> Result<(), FileError> {
         let id = self.id.lock();
-        KeyFile::set_anchor(path, Some((&self.name(), id.as_deref(), enrolled_at)))
+        KeyFile::set_anchor(path, Some((&self.name(), id.as_deref(), enrolled_after)))
     }
 
     /// Makes the table and its id, unless they are there. An enrolled key takes another table only if its own `is_lost`.
@@ -328,13 +324,30 @@ impl Database {
 
     /// Returns the row and a time. It knows of no enrolment from then on.
     pub async fn ask_with_time(&mut self) -> Result<(Row, WallTime), Problem> {
-        let (row, answer) = self.commit("").await?;
+        let (row, answer) = self.commit("", &self.key.clone()).await?;
         let swaps: Option<i64> = answer.try_get("swaps")?;
         let time = match (row, swaps.unwrap_or(0).cast_unsigned()) {
             (Row::Empty | Row::Left, time) => WallTime(time),
             (_, stamp) => stamp::end(stamp),
         };
         Ok((row, time))
+    }
+
+    /// For a key file that an older build wrote, a second row says which leavings its enrolment follows. Returns that, once any
+    /// that has been `proved` is written.
+    pub async fn note_enrolled_after(
+        &mut self,
+        proved: Option<WallTime>,
+    ) -> Result<Option<Millis>, Problem> {
+        let key = format!("{} || ' after'", self.key);
+        let change = proved.map_or(String::new(), |WallTime(leaving)| {
+            format!(
+                "INSERT INTO lantern_anchors VALUES ({key}, NULL, {leaving})
+                 ON CONFLICT (network, validator) DO UPDATE SET swaps = {leaving};"
+            )
+        });
+        let noted: Option<i64> = self.commit(&change, &key).await?.1.try_get("swaps")?;
+        Ok(noted.map(i64::cast_unsigned))
     }
 
     /// Replaces the row with a tombstone for the enrolments from before a time.
@@ -367,23 +380,23 @@ impl Database {
 
     /// Commits `change`, and returns the row as that left it.
     async fn run(&mut self, change: &str) -> Result<(Row, RowVersions), Problem> {
-        let (row, answer) = self.commit(change).await?;
+        let (row, answer) = self.commit(change, &self.key.clone()).await?;
         Ok((row, versions(&answer)?))
     }
 
-    /// The same, with the whole answer.
-    async fn commit(&mut self, change: &str) -> Result<(Row, PgRow), Problem> {
-        let outcome = self.attempt(change).await;
+    /// The same, for the row that has this `key`, with the whole answer.
+    async fn commit(&mut self, change: &str, key: &str) -> Result<(Row, PgRow), Problem> {
+        let outcome = self.attempt(change, key).await;
         self.table = match (&outcome, self.table) {
             (Err(Problem::OtherTable), Table::ById) => Table::ByPlace,
             (Err(Problem::OtherTable), Table::ByPlace) => Table::ById,
             _ => return outcome,
         };
-        self.attempt(change).await
+        self.attempt(change, key).await
     }
 
     /// The same, if the table is known as it last was. In `change`, [`IS_FOREIGN`] stands for that test.
-    async fn attempt(&mut self, change: &str) -> Result<(Row, PgRow), Problem> {
+    async fn attempt(&mut self, change: &str, key: &str) -> Result<(Row, PgRow), Problem> {
         let (guard, table) = (self.guard(), self.table);
         let id = match table {
             Table::ById | Table::ByPlace => "NULL::text".into(),
@@ -399,9 +412,8 @@ impl Database {
                  extract(epoch FROM pg_postmaster_start_time())::text AS started,
                  current_setting('fsync') AS fsync, current_setting('synchronous_commit') AS synchronous_commit,
                  (SELECT relpersistence = 'p' FROM pg_class WHERE oid = 'lantern_anchors'::regclass) AS is_logged
-             FROM (SELECT) AS one LEFT JOIN lantern_anchors ON (network, validator) = ({})",
+             FROM (SELECT) AS one LEFT JOIN lantern_anchors ON (network, validator) = ({key})",
             TIMEOUT.as_millis(),
-            self.key
         );
         let exchange = async {
             // After any failure the connection is dropped, so that no late answer is taken for a later request's.

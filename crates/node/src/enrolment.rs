@@ -10,15 +10,16 @@ use crate::{
     farewell::Holdings,
     files::{Files, declare_alone, declare_old, declare_unanchored, now, record},
     home,
+    salvage::{Salvage, read},
 };
 use futures_util::future::join_all;
 use lantern_net::{Dialer, KeyFile};
-use lantern_protocol::{Network, Position, decode, time::WallTime};
+use lantern_protocol::{Millis, Network, Position, decode, time::WallTime};
 use lantern_store::{Log, Store};
 use lantern_validator_rules::{
     LogIndex, Record, Testimony,
     anchor::{Mark, Row, Standing},
-    end_of_log, standing_at_enrolment,
+    end_of_log, last_leaving, standing_at_enrolment,
 };
 use serde::Serialize;
 use std::time::Duration;
@@ -73,8 +74,8 @@ fn named(files: &Files) -> Result<Database, Problem> {
 pub async fn set_up(config: &Config, is_lost: bool) -> Result<String, Error> {
     let mut database = named(&Files::load(config)?)?;
     if database.set_up(is_lost).await? {
-        // A later time would lift the bar on a key file that is stale.
-        database.name_table(&config.key, database.enrolled_at)?;
+        // A later leaving would lift the bar on a key file that is stale.
+        database.name_table(&config.key, database.enrolled_after)?;
     }
     Ok(database.name())
 }
@@ -151,7 +152,8 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     if standing == Some(Standing::Old) {
         declare_old(config, &store)?;
     }
-    database.enrol(&config.key)?;
+    let leaving = find_last_leaving(config, &files, &store).await?;
+    database.name_table(&config.key, Some(leaving))?;
 
     if standing == Some(Standing::Whole) {
         witness.keep(Testimony::Word(found(config, &store, &mut database).await?));
@@ -169,6 +171,19 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     Ok((name, Enrolled::Unproved))
 }
 
+/// If this misses the last, the new key file is barred, which is safe.
+async fn find_last_leaving(config: &Config, files: &Files, store: &Store) -> Result<Millis, Error> {
+    let peers = files.peers(config, store, Some(&files.identity.key))?;
+    let at_peers = Holdings::ask(files, &peers).await.unanchored;
+    let logged = Salvage::new(config, store).skim(|log, from| {
+        let records = (from..log.held().end).filter_map(|index| read(log, index));
+        Vec::from_iter(
+            records.filter(|it| matches!(it, Record::Tenures(_) | Record::Unanchored(_))),
+        )
+    });
+    Ok(last_leaving(files.identity.me, logged, at_peers))
+}
+
 /// Gives a stopped validator its operator's word that no other process runs with its key.
 pub fn vouch_alone(config: &Config) -> Result<(), Error> {
     let files = Files::load(config)?;
@@ -180,7 +195,7 @@ pub fn vouch_alone(config: &Config) -> Result<(), Error> {
     if end.is_some_and(|end| witness.testimony().exposes(end)) {
         declare_old(config, &store)?;
     }
-    declare_alone(config, &store)?;
+    declare_alone(config, &store, now())?;
     let mut testimony = witness.testimony();
     if let Testimony::Word(index) | Testimony::Vouched(index) = &mut testimony
         && end.is_some_and(|end| end.index == *index)
@@ -269,6 +284,10 @@ pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     // With no witness, the recovery also waits out its whole quarantine.
     declare_unanchored(config, &store, left_at)?;
     witness.keep(Testimony::Nothing);
+    if let Some(farewell) = holdings.farewell(left_at) {
+        // After going back a release, the next enrolment would take it for a copy's tenure.
+        declare_alone(config, &store, WallTime(farewell.since))?;
+    }
     let peers_know = holdings.tell(&files, &peers, left_at).await.freed() >= needed;
     if !peers_know && !is_lost {
         return Err(Problem::Untold.into());
@@ -311,7 +330,7 @@ async fn vacate(database: &mut Database, holdings: &Holdings) -> Result<WallTime
     let now = now();
     match row {
         _ if row != before && is_moving(database, row).await? => Err(Problem::StillRuns),
-        _ if holdings.show_move_since(database.enrolled_at) => Err(Problem::OtherEnrolment),
+        _ if holdings.show_move_since(database.enrolled_after) => Err(Problem::OtherEnrolment),
         Row::Left | Row::Empty if holdings.outlast(left_at) => Err(Problem::OtherEnrolment),
         Row::Left => Ok(left_at),
         _ if holdings.outlast(now) => Err(Problem::EnrolledLater),

@@ -25,7 +25,7 @@ pub(crate) struct Holdings {
     /// The greatest at each peer that has answered.
     greatest: Vec<Tenure>,
     /// The greatest of all that has no anchor.
-    unanchored: Option<Tenure>,
+    pub unanchored: Option<Tenure>,
 }
 
 impl Holdings {
@@ -34,13 +34,18 @@ impl Holdings {
         Self::after(files, peers, &Request::Blob(ASK_TENURES)).await
     }
 
+    /// What ends the greatest enrolment among them, for a key that left at that time.
+    pub fn farewell(&self, left_at: WallTime) -> Option<Tenure> {
+        let enrolment = self.greatest.iter().filter(|held| held.is_anchored).max();
+        enrolment?.farewell(left_at.0)
+    }
+
     /// Tells every peer that the key left its anchor at that time, if any still holds an enrolment.
     pub async fn tell(self, files: &Files, peers: &[Dialer], left_at: WallTime) -> Self {
         let Identity {
             network, me, key, ..
         } = &files.identity;
-        let enrolment = self.greatest.iter().filter(|held| held.is_anchored).max();
-        let Some(farewell) = enrolment.and_then(|held| held.farewell(left_at.0)) else {
+        let Some(farewell) = self.farewell(left_at) else {
             return self;
         };
         Self::after(
@@ -68,12 +73,12 @@ impl Holdings {
         (self.greatest.iter().max()).is_some_and(|it| !it.is_anchored && it.attested > 0)
     }
 
-    /// Whether the key has been enrolled again, since it left the anchor in which it was `enrolled_at` that time.
-    pub fn show_move_since(&self, enrolled_at: Option<Millis>) -> bool {
+    /// Whether the key has been enrolled again, since it left the anchor in which it was `enrolled_after` that leaving.
+    pub fn show_move_since(&self, enrolled_after: Option<Millis>) -> bool {
         (self.greatest.iter().max()).is_some_and(|it| it.is_anchored)
             && self
                 .unanchored
-                .is_some_and(|it| it.ends_enrolment(enrolled_at))
+                .is_some_and(|it| it.ends_enrolment(enrolled_after))
     }
 
     pub fn answered(&self) -> usize {

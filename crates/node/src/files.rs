@@ -156,9 +156,9 @@ pub(crate) fn declare_unanchored(
     declare(config, store, &records_of_leaving(left_at))
 }
 
-/// Lets an enrolment pass every copy that has run until now.
-pub(crate) fn declare_alone(config: &Config, store: &Store) -> Result<(), Error> {
-    declare(config, store, &[Record::Alone(now())])
+/// Lets an enrolment pass every copy that has begun `until` then.
+pub(crate) fn declare_alone(config: &Config, store: &Store, until: WallTime) -> Result<(), Error> {
+    declare(config, store, &[Record::Alone(until)])
 }
 
 pub(crate) fn now() -> WallTime {

@@ -79,12 +79,16 @@ impl<'a> Salvage<'a> {
 
     /// The rosters in the log. This sets nothing aside, so a damaged store gives none.
     pub fn rosters(&self) -> Vec<ProvedRoster> {
-        let rosters = self.snapshot().and_then(|snapshot| {
+        self.skim(|log, from| rosters_from(log, from).map(|it| *it).collect())
+    }
+
+    /// What `look` makes of the log from the checkpoint on, if that can be opened as it is.
+    pub fn skim<T: Default>(&self, look: impl FnOnce(&LogReader, u64) -> T) -> T {
+        let found = self.snapshot().and_then(|snapshot| {
             let covered = snapshot.map_or(0, |snapshot| snapshot.covered);
-            let log = self.log_from(covered)?;
-            Ok(rosters_from(log.reader(), covered).map(|it| *it).collect())
+            Ok(look(self.log_from(covered)?.reader(), covered))
         });
-        rosters.unwrap_or_default()
+        found.unwrap_or_default()
     }
 
     /// Makes the log end as late in `ends` as it can, and declares it old.

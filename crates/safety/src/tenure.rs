@@ -105,8 +105,8 @@ pub(crate) struct Tenancy {
     pub is_established: bool,
     /// When an operator freed the key from its anchor, unless this log has joined since.
     pub left_at: Option<WallTime>,
-    /// When the key was enrolled in this process's anchor, if its file says.
-    enrolled_at: Option<WallTime>,
+    /// No leaving up to this `attested` was of this process's anchor. It comes from a tenure, and never from a clock.
+    enrolled_after: Option<WallTime>,
     /// Its operator's word about the disk, until it joins.
     word: Option<rivals::Word>,
     /// What tells this process's tenures from any other's.
@@ -172,21 +172,30 @@ impl Safety {
         (self.tenancy.shown.max(self.tenure_of(self.me))).unwrap_or_default()
     }
 
-    /// Tells it when its key was enrolled in its anchor.
-    pub fn set_enrolled_at(&mut self, time: Option<WallTime>) {
-        self.tenancy.enrolled_at = time;
+    /// Tells it which leavings came before its key was enrolled in its anchor.
+    pub fn set_enrolled_after(&mut self, time: Option<WallTime>) {
+        self.tenancy.enrolled_after = time;
+    }
+
+    /// What a key file that an older build wrote would say of that, if this is a plain restart of a log that has joined with its anchor.
+    pub fn proved_enrolled_after(&self) -> Option<WallTime> {
+        let is_plain = self.phase() == Phase::Joining && !self.is_doubting();
+        let is_proved = is_plain && self.tenancy.denials.superseded.is_empty();
+        let own = self.tenure_of(self.me)?;
+        (is_proved && self.tenancy.is_established).then_some(WallTime(own.attested))
     }
 
     /// Whether its key is enrolled in an anchor that it runs without, or has left the one that it runs with.
     pub fn is_barred(&self) -> bool {
         if self.wal.is_anchored() {
-            let enrolled_at = self.tenancy.enrolled_at.map(|time| time.0);
+            let enrolled_after = self.tenancy.enrolled_after.map(|time| time.0);
             let last = self.tenancy.past.last_without_anchor;
-            // An older build's key file has no time. Only a log that has joined then shows which enrolment it is for.
+            // An older build's key file does not say. Only a log that has joined then shows which enrolment it is for.
             let own = self.tenure_of(self.me).filter(|_| !self.is_enrolling());
-            let at_least = enrolled_at.or(Some(own.unwrap_or_default().attested));
-            return last
-                .is_some_and(|it| it.ends_enrolment(enrolled_at) || it.ends_enrolment(at_least));
+            let at_least = enrolled_after.or(Some(own.unwrap_or_default().attested));
+            return last.is_some_and(|it| {
+                it.ends_enrolment(enrolled_after) || it.ends_enrolment(at_least)
+            });
         }
         let has_left = self.tenancy.left_at >= Some(WallTime(self.greatest_tenure().attested));
         self.greatest_tenure().is_anchored && !has_left
@@ -234,7 +243,7 @@ impl Safety {
             }
             self.tenancy.is_undated = now.is_none();
             let known_at = match is_anchored {
-                true => Some(now.unwrap_or_default()),
+                true => Some(now.max(self.tenancy.enrolled_after).unwrap_or_default()),
                 false => self.tenancy.left_at.min(now),
             };
             let tenure = Tenure {
@@ -514,7 +523,7 @@ impl Safety {
             own.clone_from(shown);
         }
         // It would stop the process that rightly has the key.
-        held.retain(|it| !(it.signer == self.me && it.statement.is_anchored && self.is_barred()));
+        held.retain(|it| !(it.signer == self.me && self.is_barred()));
         Tenures {
             phase: match self.phase() {
                 _ if self.is_doubting() && !self.is_disk_trusted() => Phase::Doubting,

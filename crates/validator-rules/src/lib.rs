@@ -55,7 +55,7 @@ pub use continuity::{Continuity, RowVersions};
 pub use disk::{
     Disk, DiskPressure, Snapshot, Threads, VotingReserve, earlier_record_needed, read_entry,
 };
-pub use enrolling::{end_of_log, records_of_leaving, standing_at_enrolment};
+pub use enrolling::{end_of_log, last_leaving, records_of_leaving, standing_at_enrolment};
 pub use event::Event;
 pub use fetching::{Asked, Fetch, Need, Scheduler, Wants, choose_blob};
 pub use interface::{Audience, Effect, Input, TICK};
@@ -377,9 +377,9 @@ impl Validator {
     }
 
     /// Tells it, before any input, when its key file says that it was enrolled in its anchor.
-    pub fn set_enrolled_at(&mut self, time: Option<lantern_protocol::Millis>) {
+    pub fn set_enrolled_after(&mut self, time: Option<lantern_protocol::Millis>) {
         self.replica
-            .set_enrolled_at(time.map(lantern_safety::WallTime));
+            .set_enrolled_after(time.map(lantern_safety::WallTime));
     }
 
     /// Switches on the gate and seals, for the simulator. `Protocol::SEALS` says why no network has them.

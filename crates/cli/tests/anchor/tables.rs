@@ -123,6 +123,30 @@ async fn only_enrolling_dates_a_key_file_and_the_id_holds_nothing_else() {
     }
 }
 
+/// Bug Z1721.
+#[tokio::test]
+async fn an_older_builds_key_file_outlives_its_disk_though_the_key_once_left_an_anchor() {
+    let (mut cluster, postgres) = anchored().await;
+    cluster.kill(&[0]);
+    cluster.succeeds(0, "anchor leave", "has left");
+    cluster.succeeds(0, "anchor enrol", "is enrolled");
+    cluster.restart(&[0]).await;
+    cluster.kill(&[0]);
+    drop_id(&cluster);
+    cluster.restart(&[0]).await;
+
+    cluster.kill(&[0]);
+    std::fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    cluster.restart(&[0]).await;
+
+    // An anchor from before the key left has no such note.
+    cluster.kill(&[0]);
+    std::fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    postgres.sql("DELETE FROM lantern_anchors WHERE head IS NULL");
+    cluster.start(0, "");
+    cluster.logs(0, "has left this anchor").await;
+}
+
 /// Bug Z1446.
 #[tokio::test]
 async fn a_dump_from_before_setup_is_known_only_in_its_old_place_and_vouches_for_nothing() {

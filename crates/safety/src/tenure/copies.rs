@@ -33,8 +33,12 @@ impl Past {
         if shown.is_anchored {
             self.cleared = self.cleared.max(WallTime(shown.cleared));
         } else {
-            let since = shown.since - u64::from(shown.is_farewell());
-            self.unanchored = self.unanchored.max(WallTime(since));
+            // A farewell is no copy's. It stands just past what its enrolment had cleared.
+            let bound = match shown.is_farewell() {
+                true => &mut self.cleared,
+                false => &mut self.unanchored,
+            };
+            *bound = WallTime(shown.since).max(*bound);
             self.last_without_anchor = self.last_without_anchor.max(Some(shown));
         }
     }

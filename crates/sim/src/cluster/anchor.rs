@@ -9,7 +9,7 @@ use lantern_protocol::{Digest, Millis, ValidatorId, time::WallTime};
 use lantern_validator_rules::{
     Anchoring, Continuity, Input, LogIndex, Record, RowVersions, Step, Testimony,
     anchor::{Displaced, Holder, Mark, Round, Row, Standing, Swap},
-    end_of_log, records_of_leaving, standing_at_enrolment,
+    end_of_log, last_leaving, records_of_leaving, standing_at_enrolment,
 };
 
 /// How long a process waits for an answer, and how long after a failure it asks again or is started again.
@@ -80,9 +80,15 @@ impl Cluster {
             self.crash(validator);
         }
         let entropy = self.dice.bytes();
-        let now = self.time(validator).wall;
+        let peers = self.validators().filter(|&peer| self.is_running(peer));
+        let held = peers.flat_map(|peer| self.validator(peer).safety().tenures(validator).held);
+        let at_peers = held
+            .filter(|it| it.signer == validator)
+            .map(|it| it.statement);
+        let log = Vec::from_iter(self.disk(validator).latest_first());
+        let leaving = last_leaving(validator, log.into_iter().rev(), at_peers);
         let host = self.host_mut(validator);
-        (host.shuns_anchor, host.enrolled_at) = (false, Some(now));
+        (host.shuns_anchor, host.enrolled_after) = (false, Some(leaving));
         let end = end_of_log(host.disk.end(), host.disk.latest_first());
         let standing = standing_at_enrolment(Row::Empty, end, host.testimony);
         if standing == Standing::Old {
@@ -128,7 +134,7 @@ impl Cluster {
 
     /// Gives a stopped process a key file that does not say when it was enrolled, as an older build wrote it.
     pub fn undate_key(&mut self, validator: Party) {
-        self.host_mut(validator).enrolled_at = None;
+        self.host_mut(validator).enrolled_after = None;
     }
 
     /// Stops a validator, and does as `lantern anchor leave --lost` does when no peer answers.

@@ -102,13 +102,7 @@ fn a_key_file_for_an_anchor_that_the_key_has_left_is_barred() {
     let mut cluster = anchored();
     let standby = empty_twin(&mut cluster);
     for _ in 0..2 {
-        let enrolment = cluster.validator(1).safety().tenure_of(0).unwrap();
-        let farewell = enrolment.farewell(cluster.time(0).wall).unwrap();
-        let founding = cluster.founding.clone();
-        let signed = Signed::new(&founding.network, 0, &founding.keys[0], farewell);
-        cluster.leave_anchor(0);
-        cluster.tell(0, 1..4, Request::Tenure(signed));
-        cluster.run(1_000);
+        say_farewell(&mut cluster);
         cluster.anchor(0);
         cluster.start(0);
         joins(&mut cluster, 0);
@@ -127,6 +121,56 @@ fn a_key_file_for_an_anchor_that_the_key_has_left_is_barred() {
     cluster.start(standby);
     assert!(!cluster.run_until(60_000, |it| it.is_voting(standby)));
     assert_eq!(cluster.count(standby, Event::Barred), 1);
+}
+
+/// Validator 0 leaves its anchor, and tells its peers. Returns what it told them.
+fn say_farewell(cluster: &mut Cluster) -> Tenure {
+    let enrolment = cluster.validator(1).safety().tenure_of(0).unwrap();
+    let farewell = enrolment.farewell(cluster.time(0).wall).unwrap();
+    let founding = cluster.founding.clone();
+    let signed = Signed::new(&founding.network, 0, &founding.keys[0], farewell);
+    cluster.leave_anchor(0);
+    cluster.tell(0, 1..4, Request::Tenure(signed));
+    cluster.run(1_000);
+    farewell
+}
+
+/// Bug Z1717. The second enrolment reaches no peer.
+#[test]
+fn the_clock_at_an_enrolment_neither_lifts_a_bar_nor_brings_one() {
+    for ahead in [3_600_000, -3_600_000] {
+        let enrol = |cluster: &mut Cluster| {
+            ALL.iter().for_each(|&it| cluster.crash(it));
+            cluster.skew(0, ahead);
+            cluster.anchor(0);
+            cluster.skew(0, 0);
+            ALL.iter().for_each(|&it| cluster.start(it));
+            joins(cluster, 0);
+        };
+        let mut cluster = honest_cluster();
+        enrol(&mut cluster);
+        let standby = empty_twin(&mut cluster);
+        say_farewell(&mut cluster);
+        enrol(&mut cluster);
+
+        cluster.crash(0);
+        cluster.set_anchor_row(0, Row::Empty);
+        cluster.start(standby);
+        cluster.run(40_000);
+        assert!(!cluster.is_voting(standby) && cluster.count(standby, Event::Barred) == 1);
+    }
+}
+
+/// Bug Z1720. `619b9194` takes whatever an enrolment has not cleared for a copy.
+#[test]
+fn an_enrolment_clears_the_farewell_before_it() {
+    let mut cluster = anchored();
+    cluster.run(1_000);
+    let farewell = say_farewell(&mut cluster);
+    cluster.anchor(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    assert!(cluster.validator(1).safety().tenure_of(0).unwrap().cleared >= farewell.since);
 }
 
 /// Bug Z1671. The recovery after leaving has taken the place of any farewell.

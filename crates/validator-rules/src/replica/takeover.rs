@@ -56,8 +56,8 @@ impl Replica {
         self.count_if_replaced(is_replaced)
     }
 
-    pub fn set_enrolled_at(&mut self, time: Option<WallTime>) {
-        self.safety.set_enrolled_at(time);
+    pub fn set_enrolled_after(&mut self, time: Option<WallTime>) {
+        self.safety.set_enrolled_after(time);
     }
 
     pub fn look_for_rival(&mut self, answer: &Tenures) -> bool {
