@@ -18,7 +18,7 @@ use crate::{
 };
 use lantern_net::replace_file;
 use lantern_protocol::{Network, ValidatorId, decode};
-use lantern_store::Error as StoreError;
+use lantern_store::{Error as StoreError, Store};
 use lantern_validator_rules::{Disk as _, LogIndex, Record, Snapshot, read_entry};
 use lantern_vault::{Access, Parcel, Vault, VaultError};
 use std::{
@@ -43,9 +43,11 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A write that takes this long counts as failing. It is still waited for, since each new one would hang another thread.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// The file in the store that names the vault that has had a parcel, or is empty if none has. A store that lacks this,
-/// and has a bookmark or replaces another, is taken to have copied to the vault in its settings.
+/// The file in the store that names the vault that has had a parcel, or is empty if none has.
 const MARKER: &str = "copied-to";
+
+/// What that says if any vault may have had one: from a build that kept no such file, or from a store that this one replaces.
+const ANY_VAULT: &str = "?";
 
 /// The vault that a validator copies to.
 #[derive(Clone)]
@@ -60,6 +62,18 @@ impl Destination {
         let open = |address| Vault::open(address, network.id(), Access::Write);
         let vault = config.vault().map(open).transpose()?;
         Ok(vault.map(|vault| Self { vault, me }))
+    }
+
+    /// A store of `619b9194` does not say where it copied to, so a new folder looks like one that is not mounted. The operator
+    /// who upgrades it must settle that at once. Otherwise votes would stop much later, perhaps at many validators together.
+    pub async fn check_at_upgrade(&self, config: &Config, store: &Store) -> Result<(), Error> {
+        let has_copied = store.bookmark()?.is_some_and(|needs| needs.end > 0);
+        if has_copied && !config.store.join(MARKER).exists() {
+            timeout(PATIENCE, self.vault.check_is_mounted())
+                .await
+                .unwrap_or(Ok(()))?;
+        }
+        Ok(())
     }
 }
 
@@ -141,8 +155,9 @@ impl Copying {
             tracing::warn!("the vault gets only what the log still holds");
         }
         let has_copied = saved.as_ref().is_some_and(|needs| needs.end > 0);
-        if self.copied_to.is_none() && !has_copied && !self.replaces_a_store() {
-            self.mark(String::new());
+        if self.copied_to.is_none() {
+            let may_have_copied = has_copied || self.replaces_a_store();
+            self.mark(if may_have_copied { ANY_VAULT } else { "" }.into());
         }
         let needs = saved.unwrap_or(held.start..held.start);
         self.progress.released.store(needs.start, Relaxed);
@@ -243,7 +258,11 @@ impl Copying {
     async fn put(&mut self, parcel: Parcel, from: u64) -> Result<(), VaultError> {
         let Destination { vault, me } = &self.destination;
         let place = vault.place().await?;
-        if self.copied_to.as_ref().is_none_or(|known| *known == place) {
+        if self
+            .copied_to
+            .as_deref()
+            .is_some_and(|known| [ANY_VAULT, &place].contains(&known))
+        {
             vault.check_is_mounted().await?;
         }
         vault

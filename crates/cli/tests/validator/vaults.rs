@@ -150,18 +150,29 @@ async fn an_unmounted_vault_is_noticed_under_another_spelling_and_after_an_upgra
     let mut config = cluster.config(3);
     config.vault = Some(VaultAddress::folder("../3/vault"));
     config.save(&cluster.path(3, "validator.toml")).unwrap();
-    for runs in [2..4, 4..6] {
-        cluster.restart(&[3]).await;
-        pay_runs(&cluster, runs).await;
-        eventually("a failure", async || {
-            assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
-            (cluster.metric(3, "vault_failing").await == 1.0).then_some(())
-        })
-        .await;
-        fs::remove_file(&marker).ok();
-    }
+    cluster.restart(&[3]).await;
+    pay_runs(&cluster, 2..4).await;
+    eventually("a failure", async || {
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+        (cluster.metric(3, "vault_failing").await == 1.0).then_some(())
+    })
+    .await;
+
+    // Z1643. The folder might as well be a new one, so it says so at once, and does not run on until it is full.
+    cluster.kill(&[3]);
+    fs::remove_file(&marker).unwrap();
+    cluster.start(3, "");
+    assert!(
+        !eventually("a refusal", async || cluster.exit(3))
+            .await
+            .success()
+    );
+    assert!(!marker.exists() && fs::read_dir(&folder).unwrap().count() == 0);
+
     fs::rename(&volume, &folder).unwrap();
-    logged(&cluster, "the vault works again").await;
+    cluster.restart(&[3]).await;
+    let names_it = async || fs::read(&marker).ok().filter(|it| it.ends_with(b"vault"));
+    eventually("a parcel", names_it).await;
 }
 
 /// Z1648.

@@ -74,13 +74,7 @@ impl LogReader {
 
     /// What was last saved with [`Self::set_bookmark`], unless that is lost.
     pub fn bookmark(&self) -> Result<Option<Range<u64>>, Error> {
-        let bytes = match file::read_checked(&self.folder.join(BOOKMARK)) {
-            Err(error) if error.is_unreadable() => return Ok(None),
-            bytes => bytes?,
-        };
-        // An earlier build saved only the place.
-        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        Ok(words.next().map(|place| words.next().unwrap_or(0)..place))
+        bookmark(&self.folder)
     }
 
     /// Saves the records before a reader's place that it still `needs`. This is kept in the log's folder, so that it is
@@ -184,4 +178,15 @@ impl LogReader {
         }
         Ok(())
     }
+}
+
+/// The bookmark of the log in `folder`.
+pub(crate) fn bookmark(folder: &std::path::Path) -> Result<Option<Range<u64>>, Error> {
+    let bytes = match file::read_checked(&folder.join(BOOKMARK)) {
+        Err(error) if error.is_unreadable() => return Ok(None),
+        bytes => bytes?,
+    };
+    // An earlier build saved only the place.
+    let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+    Ok(words.next().map(|place| words.next().unwrap_or(0)..place))
 }
