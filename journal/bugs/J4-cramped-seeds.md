@@ -27,6 +27,12 @@ Each peer may have only so many of those open, so at the default budget liars ca
 If each side's own locks leave no leeway, as on a file system that is no larger than they are, they stay open until it is enlarged. No rule of voting can mend that state: a lock may have been part of a certificate, so none may be dropped, and a vote needs one on the disk.
 A real validator stops taking locks well before then, and keeps an eighth of its file system. But one batch can overshoot a tiny budget, and locks that [never settle](K9-frozen-accounts-fill-disks.md) can use up any leeway.
 
+## The part that is a limit
+
+Suppose that over `f` validators' file systems hold nothing but open locks, and that no transfer is locked by all of a quorum, even with every validator that has room. A certificate needs a vote of a full one that lacks the lock. It must first store that lock, so it must drop another.
+But it cannot tell that the `f` validators which it has not heard from did not certify that other, with its own vote. Without the lock it could sign a rival. So while `f` may be silent, no rule finishes every such state.
+This is about leaving that state. It does not show that the state cannot be made harder to reach.
+
 ## What it cost
 
 While votes have stopped, validators also try to reach their silent peers through gateways.

@@ -27,6 +27,11 @@ For budgets between those **we tried refusing by size,** in two ways, with real 
 Both are worse than the bug. What is left to try is to check a batch before it is weighed, and only then lock it, which splits the safety core's vote in two.
 A validator that the others need also [goes beyond its budget](K8-full-validator-waits.md) on purpose.
 
+## The part that is a limit
+
+A vote may leave only once each new lock is durable, and a lock holds its signed transfer, so that others can finish it. That is 160 bytes, which the senders choose. A batch of 8,192 so needs 1.25 MiB.
+So with a smaller budget, a validator either goes over it or never votes on that batch. This proves nothing for larger budgets, which stay an open bug.
+
 ## What it cost
 
 A refused entry is fetched again. If no checkpoint comes, it counts for five turns. Nothing changes while 16 MiB of the budget are left, but for a counter.
