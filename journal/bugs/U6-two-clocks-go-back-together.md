@@ -1,6 +1,6 @@
 # U6: Two clocks that go back together leave a forgotten vote unfenced
 
-> 2027-01-09, `619b9194`. Rank 1. **Open.**
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
 
 ## How it showed
 
@@ -8,22 +8,27 @@ A model listed it, from what the documents of `619b9194` admitted. A validator l
 
 ## The cause
 
-A fence counts once `f + 1` peers show that the clock is not slow.
+A fence counted once `f + 1` peers showed that the clock was not slow.
 
-## Why it is open
+## The fix
 
-No fix was built. Take validators A, B and C, and L. A has lost its disk. A, C and L say that the time is `t`, and B says `t` and a minute.
-In one history B is right, L lies, and A has voted in that minute. In another, B's clock is fast, and nobody lies. A sees the same in both, if only the sender saw that vote. In the second it must recover, and may not fence at B's time, since a liar could name any.
+It needs `2f`. So among 100 validators it takes 33 slow honest peers, where one was enough. Among four to six nothing changes.
 
-That proves it only for a recovery that fences by time, and that goes on beside one fast clock. To need `2f + 1` peers' clocks would close this case, and let one fast clock of four stop every recovery and reboot.
+`2f + 1` was tried, and closes the case among four. Eight traps then failed, among them `a_liars_clock_at_either_extreme_stops_nothing` and those of trusted disks beside `f` dark.
 
-## A check of that argument
+## What it cost
 
-A model that did not write it read it against the code. **It holds under the two premises that it names, but does not show that the bug must stay.** To go on beside one fast clock is a choice. Among `3f + 1` a recovery already waits beside `f` silent peers, and D29 lets a wrong clock cost time.
+A recovery or a doubt waits while fewer than `2f` peers answer with a clock that is not far ahead.
 
-C must have been slow all along, or it would know of its own step. So only A's clock need go back, beside one honest clock that is slow. It does not cover a validator with an anchor, whose row now holds the latest time at which it wrote. Nothing uses that.
-The test shows the unfenced vote, and no second receipt.
+## What is left
+
+**Its own clock has gone back, and `f` honest peers' are as slow.** Take validators A, B and C, and L. A has lost its disk. A, C and L say that the time is `t`, and B says `t` and a minute.
+In one history B is right, L lies, and A has voted in that minute, which only the sender saw. In another, B is the liar, and every honest clock is right. A sees the same in both. In the second it must recover, and may not wait for B's time, since a liar could name any.
+
+That rests on three premises: a recovery fences by time, a liar's clock may not stop it, and A has no anchor. An anchor's row holds the latest time at which it was written, and nothing uses that.
+
+**This is not proved to be needed either.** A validator votes on a batch from the future while its own clock and one honest peer's are fast, and `f` liars agree. Its clock is set, and it loses its disk before that time.
 
 ## Tests
 
-`two_clocks_that_go_back_together_leave_no_forgotten_vote_unfenced`, in `traps/amnesia.rs`, is expected to fail.
+In `traps/amnesia.rs`: `among_seven_two_slow_clocks…`, with a planted bug. `two_clocks_that_go_back_together…` is expected to fail. It shows the unfenced vote, and no second receipt.

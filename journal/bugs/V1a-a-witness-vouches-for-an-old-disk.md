@@ -14,11 +14,13 @@ A restart believed its witness, and asked its peers only for the positions that 
 
 A run with no witness doubts its disk, and so leaves a tenure with `2f + 1` peers. [The lookout](U2-a-twin-goes-unnoticed.md) now asks for that at a restart, and the validator recovers. That page has the cost.
 
+On a real network, a witness that is not in a tmpfs no longer vouches for a store that has run, though it can still expose one. So a file system that is rolled back with no reboot brings a doubt. The cost is that every restart of such a validator does, unless it has an anchor.
+
 ## What is left
 
 **The witness goes back with the disk, and the peers that saw more are out of reach.** For a snapshot of memory, the machine is bit for bit one that was paused, which must vote.
 
-Two cases are not proved to be needed. One is a witness on a file system that is rolled back with no reboot. To refuse a witness that is not in memory would close that, but every restart of a container would then be a doubt. That was not tried.
+Two cases are not proved to be needed. One is a rollback of such a file system to between `lantern init` or `lantern trust` and the next start, which brings that word back.
 The other is a run elsewhere on a build that signs no tenure, or one whose only honest witness loses its answer about tenures but gives its feed. The validator then votes until its lookout next reaches that peer.
 
 ## A check of that argument
@@ -29,4 +31,4 @@ It covers neither of the two cases above. Nor does it cover a snapshot that is r
 
 ## Tests
 
-`a_restart_asks_whether_its_key_has_run_elsewhere` in `traps/rivals.rs`. `with_no_anchor_a_disk_that_goes_back_with_its_witness_is_not_noticed`, in `traps/amnesia.rs`, is expected to fail.
+`a_restart_asks_whether_its_key_has_run_elsewhere` in `traps/rivals.rs`, and `on_a_real_network_only_a_witness_in_memory…` in `cli/tests/anchor/operating.rs`. `with_no_anchor_a_disk_that_goes_back_with_its_witness_is_not_noticed`, in `traps/amnesia.rs`, is expected to fail.

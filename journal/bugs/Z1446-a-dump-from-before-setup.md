@@ -22,7 +22,10 @@ A second request, after one that finds another id or none. Two physical copies o
 
 A dump that is restored into another cluster still needs `--lost`.
 
-To take a table with no id by its row would undo [Q2's fix](Q2-two-roles-two-anchors.md) for a key that had rows in two tables on `619b9194`. The changelog says to back the database up again.
+In one history that is the key's only table. In another, `619b9194` had run a standby on a copy of it in the other cluster, and the validator still runs on the first. A process with this key file sees the same table in both, with no id and with its row, and in the second it must not take it.
+That holds while the choice is made from the key file and the table alone, and no other model has checked it.
+
+So to take a table with no id by its row would undo [Q2's fix](Q2-two-roles-two-anchors.md) for a key that had rows in two tables on `619b9194`. The changelog says to back the database up again.
 
 ## Tests
 

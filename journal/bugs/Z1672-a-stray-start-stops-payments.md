@@ -12,7 +12,11 @@ A model found it, as a tester of `1471fa41`. Of four validators with no anchors,
 
 ## Why it is open
 
-If the dark peer is only cut off from the validator, the twin has joined, and may have certified a payment with it and a liar. The validator sees the same, so only its operator can say. No other model has checked that argument.
+Take validators A, B and C, and L. In one history A's twin tells B and L of itself, gets their reports, and is ended, while C is dark. In another, C reports too, and the twin certifies T with C and L, a liar. C is then cut off from A and B, and L acts as in the first.
+A and B see the same in both. If A votes in the first, then in the second A, B and L certify a rival of T.
+
+That covers a twin to which every peer in reach has reported, among `3f + 1`, given that a process votes without first telling its peers that it has joined. If it did tell them, the same two histories would hold for a twin that was ended just after that.
+It does not cover a twin that was ended before any report, as in [A6](A6-a-dead-standby-and-an-emptied-row.md). No other model has checked this argument.
 
 The fix of U2 stays, since two voters were worse. A doubt in place of the recovery was weighed: it needs the operator too, and `trust_disk` would end it unasked.
 `lantern recover --accept-loss` and `lantern trust --despite-loss` give that word, and keep the whole store. The guide now says so, and `/ready` of a process that has given way points there.

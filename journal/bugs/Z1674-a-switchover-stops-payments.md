@@ -12,6 +12,11 @@ A model found it, as a tester of `1471fa41`. Of four validators one was dark. An
 
 ## Why it is open
 
+Take validators A, B and C, and L. In one history A's machine reboots during a clean switchover, and B is dark. In another, the replica had stopped following at that same point, A certified T with B and L, a liar, and its disk was put back. The replica is promoted, and B is cut off.
+A's disk, the new primary and all messages are the same in both. If A votes in the first, then in the second A, C and L certify a rival of T.
+
+That covers a validator that boots after the promotion, beside `f` dark ones, and cannot reach the old primary. For one that kept running it needs a silence long enough for a clone to vote, which may be a few round trips. No other model has checked this argument.
+
 To believe such a row would bring back Z400, U3 and W30a, which spend money twice, and so are worse. A setting that vouches for synchronous replication was weighed, and not built: a cluster that has fallen back to asynchronous would make it false unnoticed.
 `lantern trust` ends the wait.
 

@@ -1,24 +1,25 @@
 # Z462: Five restores of an anchor look like a twin
 
-> 2027-01-08, `30e74f8b`. **Partly fixed.**
+> 2027-01-08, `30e74f8b`. **Fixed.**
 
 ## How it showed
 
-In seed 4613390 of that commit, with rosters, anchors and takeovers. Rosters play no part. A restore displaced validator 1, which started again and watched the row.
-Its anchor was mostly down or slow, and was restored five more times before the row had stood still for three looks. Five changes mean a live holder (`LIVE_LOOKS`), so it gave way for good, to nobody.
+In seed 4613390 of that commit, with rosters, anchors and takeovers. A restore displaced validator 1, which started again and watched the row. That was restored five more times before it had stood still for three looks. So the validator gave way for good, to nobody.
 
-The simulator then panicked, because it judged a validator that was not running. It now reports that as a violation.
+## The cause
+
+Five changes of the row were taken for a live holder.
 
 ## The fix
 
-A live holder either touches the head that the row has, or moves it to one that the watcher's log lacks. So a change to another head of the watcher's own past no longer counts as life. It still delays the claim.
+A first fix passed over changes to heads of the watcher's own past. That did not help an old or empty store, and is deleted.
 
-## What is left
+A server's files can be put back only while it is stopped, and each answer says when it started. So only a change within one run of the server counts, and only to a row that a dump has not brought.
 
-A dump or a failover now [gives itself away](Z400-a-restored-row-and-a-whole-copy.md), and is claimed at once. Five restores of the server's own files to heads that the watcher's log cannot place, each within 3 s of the last as it sees them, still make it give way. Those are heads of another process, or of a claim that it has pruned.
-To a watcher on an empty disk, they look like a live twin whose database keeps failing over. Giving way is safe and raises an alert, and a restart ends it.
+## What it cost
+
+Five snapshots of the server's *memory*, resumed within 3 s of each other, look like a live holder, even if the watcher could place their heads. Giving way is safe, and a restart ends it.
 
 ## Tests
 
-`a_row_that_is_restored_again_and_again…`, in `traps/anchors.rs`, and a planted bug. Its first form had come to pass by chance once tenures were logged, so it is now also played after pruning.
-`restores_in_quick_succession_do_not_look_like_a_twin_to_an_empty_store`, in `traps/rivals.rs`, is expected to fail.
+`a_row_that_is_restored_again_and_again…` in `traps/anchors.rs`, with a planted bug, and `restores_in_quick_succession…` in `traps/rivals.rs`, which had been expected to fail.

@@ -15,6 +15,9 @@ longer than that to arrive gets no vote, though without the liar it would. Nothi
 
 There is none. A peer cannot tell that request from a real recovery's, which is unsafe without the fence. A network with such slow links can choose a larger W in its genesis, at the price of longer recoveries.
 
+In one history A has lost its disk after it voted on a batch, and asks B for a fence past that. In another A is a liar, and asks the same. The batch then reaches B, who sees the same in both. In the first, B's vote could complete a certificate with the forgotten one, so B must refuse.
+B can only put the fence off. So for any bound on a recovery's time, a liar can have a batch refused that takes longer than that. This holds while a recovery fences by time. It does not show that the bound must be 5 s, and no other model has checked it.
+
 **One was tried.** A validator that had lately seen slow batches put off any fence that would stop the like, by up to 10 s. That spared a second try on links that take up to 15 s.
 
 **It was undone, because it caused a worse bug.** Anyone can send an old batch, and every outage leaves some. So a stranger, or an ordinary outage, could stretch a reboot that the quorum needed from 17 s to 27 s.

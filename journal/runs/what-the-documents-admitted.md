@@ -8,7 +8,7 @@ A model read the documents and this journal, and listed each way to fail that th
 
 | Id | What happens | Trigger |
 |---|---|---|
-| V1a | An honest validator forgets a vote and signs a rival. With `f` liars, two valid receipts exist for one slot. | No anchor. Memory goes back with the disk, or one file system with both store and witness is rolled back with no reboot. Or the key ran without its witness, the disk then goes back, and no peer that heard of that run answers. |
+| V1a | An honest validator forgets a vote and signs a rival. With `f` liars, two valid receipts exist for one slot. | No anchor. Memory goes back with the disk, or one file system with both store and witness is rolled back with no reboot, to just after `lantern init` or `lantern trust`. Or the key ran without its witness, the disk then goes back, and no peer that heard of that run answers. |
 | Z400 | An anchored validator votes twice. | An exact clone of its disk (or a copy without `home`) votes, the files of the anchor's server are put back with no promotion, and the original runs again. |
 | W30a | Two processes with one key both vote, until peers have shown the second to the first. A connected validator never looks for a second primary, and of one name's addresses takes the first that is writable. | The anchor's PostgreSQL has two primaries after a failover. |
 | W30b (Z761, Z402, Z401) | A copy from before enrolment goes on voting beside the anchored process, until it hears from a peer that knows. | The copy is a memory snapshot, or began before the store's last unanchored reboot. Or it had `lantern init`, `anchor leave --lost`, `lantern trust` or `trust_disk`. Or over `f` peers lie or run `8cf3c353`. |
@@ -75,8 +75,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | Z321 | An account cannot thaw. | Unaffordable rivals, one liar and `f` silent. |
 | Z590 | One starved honest validator sets the whole network's rate: 93,000 of 150,000 a second. The fix is not shown at full size, and its test no longer asserts a rate. | 33 dark, and a busy machine. |
 | U38 | No validator recovers until an operator accepts the loss, which may give up a payment. | Over `f` disks are lost at once. |
-| Z66 | A rebooted validator does not come back until the clocks are closer. | No anchor, and a clock almost Δ slow. |
-| Z462 (rest) | A validator takes restores for a twin, and never votes until it is restarted. | Five restores of the server's files, each within 3 s, to heads that its log lacks. |
 | U39 | Nobody can recover on the old build, so a partial upgrade can strand a validator. Old and new validators do not hear each other's requests for a checkpoint, so a full one stays full (W28, W29). | An upgrade from `8cf3c353`, with a roster's bond or a nearly full disk. |
 | U40 | The treasury halts, or one instance waits for the other. With a table, every request gets 503 while it is out of reach. | Any reboot, with the send log in files. |
 | U41 | Later payouts in a lane wait until an operator writes off. An invoice stays held until it is cancelled. | A long outage with no indexer. Or the payer signed twice. |

@@ -9,9 +9,11 @@
 use crate::{
     Error,
     database::{Database, Problem},
+    disk::Storage,
     fair::Lane,
     home,
     hub::{Hub, Work, spawn},
+    pruning::sync_at_start,
     trouble::Trouble,
     writer,
 };
@@ -116,9 +118,9 @@ impl Line {
         &mut self,
         restore: &mut Restore,
         log: &mut Log,
-        is_reload: bool,
+        storage: &Arc<Storage>,
     ) -> Result<Held, Error> {
-        let hub = self.hub.clone();
+        let (hub, is_reload) = (self.hub.clone(), storage.load > 0);
         let testimony = hub.witness.lock().testimony();
         let mut anchoring =
             Anchoring::new(testimony, hub.config.trust_disk, is_reload, rand::random());
@@ -156,7 +158,7 @@ impl Line {
                 }
                 Step::Claim(record, next) => {
                     writer::append(log, &record);
-                    crate::disk::with_room(&hub, || log.sync());
+                    sync_at_start(storage, restore.snapshot(), log);
                     swap = Some(next);
                 }
                 Step::Hold(held) => {

@@ -115,6 +115,8 @@ impl Copier {
                     _ = stopped => {}
                 }
             });
+            // There may have been no room for the bookmark until now.
+            copying.advance(copying.copied);
             // A write to a folder may hang.
             runtime.shutdown_background();
         });

@@ -455,7 +455,8 @@ fn versions(answer: &PgRow) -> Result<RowVersions, Problem> {
     let replaced: Option<&str> = answer.try_get("replaced")?;
     let [found, left] = [replaced.or(writer), writer]
         .map(|writer| Digest::of(&[started.as_bytes(), b" ", writer.unwrap_or("").as_bytes()]));
-    Ok(RowVersions { found, left })
+    let run = Digest::of(&[started.as_bytes()]);
+    Ok(RowVersions { found, left, run })
 }
 
 /// The row in an answer, if the server that gave it is fit.

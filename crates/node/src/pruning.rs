@@ -1,12 +1,13 @@
 //! Pruning the log, which both the pruner's thread and the writer's do.
 
 use crate::{
-    copier::Progress,
-    disk::{Storage, or_halt},
+    copier::{Copier, Progress},
+    disk::{Storage, or_halt, with_room},
     fair::Lane,
     hub::Work,
 };
-use lantern_validator_rules::{DiskBudget, Input};
+use lantern_store::{Error, Log};
+use lantern_validator_rules::{DiskBudget, Input, Snapshot};
 use parking_lot::Mutex;
 use std::{
     sync::{
@@ -53,5 +54,27 @@ impl Told {
             let pruned = Work::Disk(storage.load, Input::Pruned(start));
             storage.hub.verified.push(Lane::OWN, Duration::ZERO, pruned);
         }
+    }
+}
+
+/// Syncs the `log` before the pruner runs. If that takes room, it copies and prunes what the `snapshot` does not need.
+pub(crate) fn sync_at_start(storage: &Arc<Storage>, snapshot: Option<&Snapshot>, log: &mut Log) {
+    match log.sync() {
+        Err(Error::Full(_)) => {}
+        outcome => return or_halt(outcome),
+    }
+    let told = Told::default();
+    snapshot.inspect(|it| told.progress.permit(it.keep_from, it.covered));
+    let copier = Copier::start(storage.clone(), told.progress.clone(), snapshot);
+    with_room(&storage.hub, || {
+        if let Some(budget) = storage.hub.config.budget() {
+            let blobs = storage.store.blobs().bytes();
+            let available = blobs + storage.log.bytes_from(0) + storage.store.free_bytes()?;
+            told.prune(storage, blobs, budget, available);
+        }
+        log.sync()
+    });
+    if let Some(copier) = copier {
+        copier.finish();
     }
 }

@@ -12,10 +12,10 @@
 
 use crate::{Config, Error, hub::halt};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Digest, Millis, Network, decode, encode};
+use lantern_protocol::{Digest, Millis, Network, Position, decode, encode};
 use lantern_validator_rules::Testimony;
 use rustix::{
-    fs::OFlags,
+    fs::{OFlags, fstatfs},
     process::geteuid,
     time::{ClockId, clock_gettime},
 };
@@ -30,6 +30,9 @@ use std::{
 /// The unit makes this folder for it.
 const OWN_FOLDER: &str = "/run/lantern";
 const SHARED_FOLDER: &str = "/dev/shm";
+
+/// What Linux calls tmpfs and ramfs.
+const IN_MEMORY: [i128; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// The kernel draws this at each boot.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -77,7 +80,28 @@ impl WitnessFile {
         if let Some(earlier) = earlier.filter(|earlier| is_ours(earlier).unwrap_or(false)) {
             witness.take_over(Self::at(earlier, owner)?);
         }
+        if !network.genesis().test {
+            witness.vouch_only_from_memory()?;
+        }
         Ok(witness)
+    }
+
+    /// A file system on a disk can be rolled back with no reboot. A witness there may still show that the store is old.
+    fn vouch_only_from_memory(&mut self) -> io::Result<()> {
+        if let Some((file, _)) = &self.open
+            && let Testimony::Seen { synced, written } = &mut self.contents.testimony
+            && !IN_MEMORY.contains(&i128::from(fstatfs(file)?.f_type))
+        {
+            tracing::warn!(
+                path = %self.path.display(),
+                "the witness is not in memory, so this start counts as a reboot; put it in a tmpfs, such as /run"
+            );
+            *written = Position {
+                index: 0,
+                ..*synced
+            };
+        }
+        Ok(())
     }
 
     fn at(path: PathBuf, owner: Digest) -> Result<Self, Error> {

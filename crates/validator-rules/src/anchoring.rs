@@ -61,6 +61,8 @@ pub struct Anchoring {
     watched: Option<Row>,
     still: u32,
     changes: u32,
+    /// The run of the server that last answered.
+    run: Option<Digest>,
     is_swapping: bool,
     /// What is left of the quarantine, once it has held the row.
     quarantine: Option<Millis>,
@@ -83,6 +85,7 @@ impl Anchoring {
             watched: None,
             still: 0,
             changes: 0,
+            run: None,
             is_swapping: false,
             quarantine: None,
         }
@@ -108,6 +111,10 @@ impl Anchoring {
     ) {
         if continuity.is_break(&restore.network, now, versions) {
             self.quarantine.take();
+        }
+        // A server's files can be put back only while it is stopped. So only a change within one run shows a live holder.
+        if self.run.replace(versions.run) != Some(versions.run) {
+            (self.watched, self.still) = (None, 0);
         }
     }
 
@@ -136,9 +143,7 @@ impl Anchoring {
             Step::Left
         } else if self.standing == Standing::Whole {
             Step::Ask(0, Some(self.swap_to_end(restore, row)))
-        } else if (row.head().is_none() && shown != Standing::Old)
-            || self.has_stood_still(row, shown)
-        {
+        } else if (row.head().is_none() && shown != Standing::Old) || self.has_stood_still(row) {
             self.claim(restore, row)
         } else if self.changes >= LIVE_LOOKS {
             Step::Yield
@@ -155,11 +160,10 @@ impl Anchoring {
         }
     }
 
-    fn has_stood_still(&mut self, row: Row, shown: Standing) -> bool {
+    fn has_stood_still(&mut self, row: Row) -> bool {
         match self.watched.replace(row) {
             Some(before) if before == row => self.still += 1,
-            // A live holder touches its own head, or moves to one that we lack. It takes a restore to move along our own past.
-            Some(before) if shown != Standing::Old && before.head() != row.head() => self.still = 0,
+            Some(_) if row.head().is_none() => self.still = 0,
             Some(_) => (self.still, self.changes) = (0, self.changes + 1),
             None => {}
         }

@@ -18,6 +18,8 @@ pub struct RowVersions {
     pub found: Digest,
     /// What it left.
     pub left: Digest,
+    /// That run of the server.
+    pub run: Digest,
 }
 
 /// What one process has seen of the row. It outlives a reload.

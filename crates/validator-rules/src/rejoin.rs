@@ -8,7 +8,7 @@
 //!   that it signed count, and it signs none between a restart and joining. If we take its word while it doubts, unsigned
 //!   pages count too, but only those that we ask for after its report. Earlier ones may be of another disk.
 //! - We never name a spell again once we have voted. A peer's spell counts only for a roll call that began before we asked for it.
-//! - Our own fence is taken from our own clock, and counts only once an honest peer has shown that the clock was not slow.
+//! - Our own fence is taken from our own clock, and counts only once `f` honest peers have shown that the clock was not slow.
 //! - We join only once enough peers have told the time that the rules' own cannot run ahead (`replica/clocks.rs`).
 //! - We join only once our tenure is lodged with enough peers, and not even on an operator's word if we are barred.
 
@@ -403,8 +403,8 @@ impl Rejoin {
             || self.is_fence_far(replica)
             || replica.safety().is_fence_stale(replica.now().wall)
             || replica.safety().may_fence_in_doubt();
-        if wants_fence && is_clock_fit_to_fence(replica) {
-            replica.take_fence();
+        if wants_fence && let Some(time) = time_to_fence_by(replica) {
+            replica.take_fence(time);
             self.begin_again(replica, net, self.spell);
             return;
         }
@@ -552,10 +552,14 @@ fn skew(replica: &Replica) -> Duration {
     Duration(replica.network().parameters().skew_ms)
 }
 
-/// Whether our peers show that our own clock is neither slow nor far ahead.
-fn is_clock_fit_to_fence(replica: &Replica) -> bool {
-    let (now, wall) = (replica.now(), replica.own_clock());
-    replica.is_clock_limited()
-        && replica.is_confirmed(Now { wall, ..now })
-        && wall <= now.wall + MAX_FENCE_LEAD
+/// Our own time, if our peers show that it is neither slow nor far ahead. A question's delay makes a peer seem further ahead
+/// than it is. So a time that is later by so much will do too, since a higher fence is no less safe.
+fn time_to_fence_by(replica: &Replica) -> Option<WallTime> {
+    let (now, own) = (replica.now(), replica.own_clock());
+    let lead = Duration(replica.network().parameters().delay_ms).min(skew(replica));
+    [own, own + lead].into_iter().find(|&wall| {
+        replica.is_clock_limited()
+            && replica.is_confirmed(Now { wall, ..now })
+            && wall <= now.wall + MAX_FENCE_LEAD
+    })
 }

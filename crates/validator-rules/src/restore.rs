@@ -181,6 +181,11 @@ impl Restore {
         Ok(restore)
     }
 
+    /// What it began on.
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        self.snapshot.as_ref()
+    }
+
     /// The state to load.
     pub fn state(&self) -> State {
         Snapshot::state_of(self.snapshot.as_ref(), &self.network)

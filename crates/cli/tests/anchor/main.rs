@@ -3,6 +3,9 @@
 #[allow(dead_code, reason = "the other tests of validators use the rest")]
 #[path = "../validator/cluster.rs"]
 mod cluster;
+#[cfg(target_os = "linux")]
+#[path = "../validator/preload.rs"]
+mod preload;
 #[allow(dead_code, reason = "likewise")]
 #[path = "../validator/wire.rs"]
 mod wire;

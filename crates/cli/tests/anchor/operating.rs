@@ -405,3 +405,57 @@ async fn a_dump_from_before_the_table_had_an_id_needs_no_operator() {
     postgres.sql("COMMENT ON TABLE lantern_anchors IS NULL");
     cluster.succeeds(0, "anchor status", "is fit");
 }
+
+/// Bug V1a.
+#[tokio::test]
+async fn on_a_real_network_only_a_witness_in_memory_spares_a_restart_its_doubt() {
+    for place in ["/dev/shm", "/var/tmp"] {
+        let kind = Command::new("stat").args(["-fc", "%T", place]).output();
+        let is_in_memory = kind.unwrap().stdout == b"tmpfs\n";
+        let folder = tempfile::tempdir_in(place).unwrap();
+        let mut cluster = Cluster::new().await;
+        make_real(&mut cluster);
+        let mut config = cluster.config(0);
+        (config.witness, config.archive) = (Some(folder.path().join("witness")), true);
+        config.save(&cluster.path(0, "validator.toml")).unwrap();
+        cluster.name_anchor(0, Some("none"));
+        assert!(cluster.lantern(0, "init").status.success());
+
+        for phase in ["joining", if is_in_memory { "joining" } else { "doubting" }] {
+            cluster.start(0, "");
+            cluster.is_unready_for(0, phase).await;
+            cluster.kill(&[0]);
+        }
+    }
+}
+
+/// Bug Z1649.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_start_that_has_no_room_for_its_claim_prunes() {
+    let postgres = Postgres::new();
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    for run in 0..24 {
+        cluster
+            .pay(&ALL, &cluster.run(1, run * 1_000..(run + 1) * 1_000, 1))
+            .await;
+    }
+    let may_prune = async || (cluster.status(0).await.checkpoint > 2_000).then_some(());
+    eventually("a checkpoint", may_prune).await;
+    cluster.kill(&[0]);
+    cluster.name_anchor(0, Some(&postgres.url()));
+    cluster.succeeds(0, "anchor setup", "is ready");
+    cluster.succeeds(0, "anchor enrol", "is enrolled");
+    postgres.sql("DELETE FROM lantern_anchors");
+
+    let mut config = cluster.config(0);
+    config.disk_budget_mib = 2.try_into().unwrap();
+    config.save(&cluster.path(0, "validator.toml")).unwrap();
+    let first = cluster.path(0, "store/log/00000000000000000000.log");
+    assert!(first.exists());
+    fs::write(cluster.path(0, "no-room"), "").unwrap();
+    crate::preload::start_with_faults(&mut cluster, 0);
+    eventually("pruning", async || (!first.exists()).then_some(())).await;
+    fs::remove_file(cluster.path(0, "no-room")).unwrap();
+    cluster.votes(0).await;
+}

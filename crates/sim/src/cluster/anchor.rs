@@ -21,6 +21,8 @@ pub(super) struct Server {
     row: Row,
     /// Changes with each write of the row, and each start of the server.
     version: Digest,
+    /// Changes with each start.
+    run: Digest,
     is_down: bool,
     /// How long a request may take, and as long its answer.
     latency: Millis,
@@ -110,6 +112,7 @@ impl Cluster {
         let server = Server {
             row,
             version: Digest::default(),
+            run: Digest::default(),
             is_down: false,
             latency: 1,
             latest_wall: 0,
@@ -175,7 +178,9 @@ impl Cluster {
 
     /// Restores an anchor from a backup, or empties it. With the row that it has, this is a restart of its server.
     pub fn set_anchor_row(&mut self, validator: ValidatorId, row: Row) {
-        self.server(validator).write(row);
+        let server = self.server(validator);
+        server.write(row);
+        server.run = server.version;
     }
 
     /// Puts an anchor out of reach, or brings it back with all that it had confirmed.
@@ -370,8 +375,8 @@ impl Cluster {
             if row != server.row {
                 server.write(row);
             }
-            let left = server.version;
-            (0, AnchorTask::Answer(row, RowVersions { found, left }))
+            let (left, run) = (server.version, server.run);
+            (0, AnchorTask::Answer(row, RowVersions { found, left, run }))
         };
         if let Some((validator, life, back)) = asker
             && self.party_state(validator).life == life

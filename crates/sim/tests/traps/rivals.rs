@@ -479,9 +479,8 @@ fn a_switchover_that_loses_nothing_stops_no_payment_beside_a_dark_validator() {
     assert!(has_joined, "it waits for the dark one");
 }
 
-/// What is left of bug Z462. The files of the anchor's server are put back, to heads that an empty log cannot place.
+/// Bug Z462. The files of the anchor's server are put back, to heads that an empty log cannot place.
 #[test]
-#[should_panic(expected = "it gave way to nobody")]
 fn restores_in_quick_succession_do_not_look_like_a_twin_to_an_empty_store() {
     let mut cluster = anchored();
     let backups = [(); 8].map(|()| {

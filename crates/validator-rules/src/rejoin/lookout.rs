@@ -7,7 +7,7 @@
 //! With an anchor, an earlier one may be a standby that never joined, whose tenure a liar has kept. One that has joined is shown
 //! by more than `f` peers, so only that counts, as in a roll call.
 
-use super::{is_clock_fit_to_fence, skew};
+use super::{skew, time_to_fence_by};
 use crate::{Audience, event::Event, net::Net, replica::Replica, tuning::rejoin::LOOKOUT_INTERVAL};
 use lantern_protocol::{
     ValidatorId,
@@ -129,7 +129,8 @@ impl Lookout {
         let is_later = replica.is_clock_limited() && since > self.began_by(replica, now) + skew * 2;
         if needs_fence(replica) {
             // One from the future was signed when all clocks were fast.
-            let is_alive = is_later && since <= now + skew * 3 && is_clock_fit_to_fence(replica);
+            let is_alive =
+                is_later && since <= now + skew * 3 && time_to_fence_by(replica).is_some();
             return if is_alive && !safety.is_barred() {
                 Verdict::GiveWay
             } else {

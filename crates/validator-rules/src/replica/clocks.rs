@@ -2,7 +2,7 @@
 //!
 //! A clock that is fast leaves marks that outlast it: a fence, a vote on a batch of the future, a cut's rank. So the rules
 //! never see a time that is more than Δ past one that an honest peer has reached. A clock that is slow makes a recovery
-//! fence off too little, so a fence waits for an honest peer that is not far ahead. Of any `f + 1` peers, one is honest.
+//! fence off too little, so a fence waits for `f` honest peers that are not far ahead. Of any `f + 1` peers, one is honest.
 
 use lantern_protocol::{Network, ValidatorId};
 use lantern_safety::{Instant, Now, WallTime};
@@ -86,14 +86,19 @@ impl PeerClocks {
     /// Whether an honest peer's clock is more than Δ ahead of `ours`, and none is known to be near it.
     pub(super) fn show_slow(&self, network: &Network, ours: Now) -> bool {
         self.floor > Some(offset(ours.wall, ours.steady) + skew(network))
-            && !self.show_not_slow(network, ours)
+            && self.not_far_ahead(network, ours) <= network.faults()
     }
 
-    /// Whether an honest peer's clock was less than Δ ahead of `ours`, at that moment.
+    /// Whether `f` honest peers' clocks were less than Δ ahead of `ours`, at that moment. With ours and the liars', those are all
+    /// that can answer beside `f` dark.
     pub(super) fn show_not_slow(&self, network: &Network, ours: Now) -> bool {
+        self.not_far_ahead(network, ours) >= (2 * network.faults()).max(1)
+    }
+
+    fn not_far_ahead(&self, network: &Network, ours: Now) -> usize {
         let limit = offset(ours.wall, ours.steady) + skew(network);
         let near = self.peers.values().filter(|peer| peer.not_passed < limit);
-        near.count() > network.faults()
+        near.count()
     }
 }
 

@@ -7,7 +7,7 @@ use lantern_protocol::{
     wire::{Report, RequestError, Spell},
 };
 use lantern_safety::{
-    Cursors, DoubtFence, Fence, ImpossibleLock, Moment, Pending, Question, Record,
+    Cursors, DoubtFence, Fence, ImpossibleLock, Moment, Pending, Question, Record, WallTime,
 };
 
 impl Replica {
@@ -79,8 +79,8 @@ impl Replica {
         self.safety.note_spell(peer, spell, called);
     }
 
-    pub fn take_fence(&mut self) {
-        self.safety.take_fence(self.own_clock);
+    pub fn take_fence(&mut self, time: WallTime) {
+        self.safety.take_fence(time);
     }
 
     pub fn count_itself(&mut self) {
