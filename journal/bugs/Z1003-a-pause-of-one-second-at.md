@@ -1,6 +1,6 @@
 # Z1003: A pause of one second at an archive turns a receipt into a final `receipt_expired`
 
-> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
 ## How it showed
 
@@ -12,14 +12,16 @@ A quorum of denials ended the lookup, after 100 ms for the rest. A transfer that
 
 ## The fix
 
-While a validator that was heard in the last minute has not answered, a client waits up to 5 s for it, and then gets `unavailable`, or `pending` for a transfer. A liar could keep that up, so each slot gets one such minute in an hour. At first a transfer waited as long, and three of the simulator's seeds broke P5. It now waits 10 s. The pool does not wait, since it needs to know only that the slot is settled.
+No answer is final until every validator has denied the receipt. Until then a lookup gets 503, after up to 5 s for a validator that was lately heard.
+A transfer that is sent again waits up to 10 s. It then gets the code `receipt_expired` with `retry` set, and words that say only what is known: the slot is settled, and its receipt is out of reach.
 
-**What is left.** An archive that has been silent for over a minute, or since the gateway started, is taken for dark, and the answer is 410. A transfer that is sent again gets that after 10 s. A gateway cannot tell the two apart. If it waited for all, one dark validator would leave every such transfer pending for ever.
+The first fix gave each slot a minute of patience in an hour, which left a long absence, and [Z1700](Z1700-an-archives-second-pause.md). That memory is deleted.
+To answer the transfer with `pending` would keep it so for ever beside one dark validator. Even a minute of that broke P5 in three of the simulator's seeds.
 
 ## What it cost
 
-For a minute after a validator falls silent, or beside a liar that ignores lookups, `receipt_expired` comes up to a minute late. The slots take up to 6 MB.
+While any validator is dark, or a liar ignores lookups, no lookup gets 410. The Rust SDK does not wait for that validator. That of `619b9194` asks again until its timeout.
 
 ## Tests
 
-`gateway-rules/tests/gateway/lookups.rs`, in which `an_archive_that_is_long_away…` is expected to fail.
+`gateway-rules/tests/gateway/lookups.rs`.

@@ -1,6 +1,6 @@
 # Z1700: An archive's second short pause within an hour makes a receipt `receipt_expired`
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Partly fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A model found it, as a tester of the gateway's fixes. Only an archive kept a rec
 
 ## The fix
 
-A lookup that finds the receipt forgets the doubt. A liar gains nothing by that, since the asker then has the receipt. If the first pause outlasts the lookup, and nobody asks again until the next, the minute is still spent. That is part of what is left of Z1003.
+The minute is gone. No answer is final until every validator has denied the receipt.
 
 ## What it cost
 
-Nothing.
+As Z1003.
 
 ## Tests
 
-`an_archive_that_has_shown_the_receipt_is_waited_for_anew` in `gateway-rules/tests/gateway/lookups.rs`.
+`an_archive_that_has_shown_the_receipt_is_waited_for_anew` and `no_answer_is_final_until_the_archive_has_given_its_own`, in `gateway-rules/tests/gateway/lookups.rs`.

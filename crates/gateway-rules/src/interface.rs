@@ -207,6 +207,10 @@ pub struct Failure {
     /// A validator's hint that an opening is in the way. Siblings do not pass it on, so their messages keep their bytes.
     #[borsh(skip)]
     pub blocked: Option<Box<Blocked>>,
+    /// If the slot is settled and nobody has shown its receipt: whether every validator has answered. If not, another may keep
+    /// it. Siblings do not pass this on either.
+    #[borsh(skip)]
+    pub has_heard_all: Option<bool>,
 }
 
 impl From<Code> for Failure {
@@ -215,7 +219,15 @@ impl From<Code> for Failure {
             code,
             proof: None,
             blocked: None,
+            has_heard_all: None,
         }
+    }
+}
+
+impl Failure {
+    /// Whether the slot is settled, and only a validator that has not answered could have its receipt.
+    pub fn is_out_of_reach(&self) -> bool {
+        (self.has_heard_all).map_or(self.code == Code::ReceiptExpired, |all| !all)
     }
 }
 

@@ -4,9 +4,10 @@
 //! denial proves nothing. So "not settled" is believed only from a quorum, and "no longer kept"
 //! only if a quorum deny it, and `f + 1` of them say so.
 //!
-//! Even then, one that has not answered may be an archive. So a client is not told while such a validator has lately been
-//! heard. A liar could keep that up, so it lasts only so long for each slot. The pool needs to know only that the slot
-//! is settled, and does not wait.
+//! Even then, one that has not answered may be an archive. So that answer is final only once every validator has given
+//! it. Clients wait a little for one that was lately heard. The pool needs to know only that the slot is settled, and does not.
+//!
+//! "Not settled" is true only of the moment when it was said. So whoever joins a lookup that is under way is not told it.
 //!
 //! The pool also asks for a receipt when a vote says that a transfer's slot has settled. To make
 //! one, a validator hashes a whole batch, so one Byzantine voter must not be able to set the whole
@@ -18,9 +19,8 @@ use super::{
     Client, Effect, Failure, Response, Ticket,
     calls::Calls,
     context::{Context, RequestId},
-    tuning::{lookups as tuning, quorum_calls::CALLER_TIMEOUT},
+    tuning::{lookups as tuning, peers::PROMPT, quorum_calls::CALLER_TIMEOUT},
 };
-use hashlink::LruCache;
 use lantern_protocol::{
     Bundle, MAX_BATCH, Receipt, SignedTransfer, Slot, ValidatorId,
     api::Code,
@@ -73,10 +73,13 @@ impl WantedSlot {
 struct Lookup {
     slot: Slot,
     started: Instant,
+    /// How many of its slot's askers had come by then.
+    first_askers: usize,
     /// All who have been asked. A reply from anyone else is ignored.
     asked: BTreeSet<ValidatorId>,
     /// When more were last asked.
     widened: Option<Instant>,
+    reminded: Instant,
     receipt: Option<Box<Receipt>>,
     unsettled: BTreeSet<ValidatorId>,
     not_kept: BTreeSet<ValidatorId>,
@@ -88,6 +91,7 @@ pub struct EndedLookup {
     pub result: Result<Box<Receipt>, Code>,
     /// Whether it goes on for clients, since a validator may yet show the receipt. They must [stay](Lookups::stay) for that.
     pub goes_on: bool,
+    has_heard_all: bool,
     askers: Vec<Asker>,
 }
 
@@ -103,12 +107,10 @@ pub struct Lookups {
     pooled: Calls<Slot>,
     is_pools_turn: bool,
     open: BTreeMap<RequestId, Lookup>,
-    /// When each slot's receipt first seemed to have expired, while some validator had not said so.
-    doubted: LruCache<Slot, Instant, ahash::RandomState>,
 }
 
 impl Lookups {
-    pub fn new(context: &Context) -> Self {
+    pub fn new() -> Self {
         Self {
             calls: Calls::new(MAX_BATCH),
             callers: 0,
@@ -117,7 +119,6 @@ impl Lookups {
             pooled: Calls::new(MAX_BATCH),
             is_pools_turn: false,
             open: BTreeMap::new(),
-            doubted: LruCache::with_hasher(tuning::MAX_DOUBTED, context.hasher()),
         }
     }
 
@@ -231,53 +232,49 @@ impl Lookups {
             }
 
             let wait = (tuning::DISK_TIME + round_trip * 2).min(CALLER_TIMEOUT / 4);
-            let Some(mut result) = lookup.advance(context, id, &self.wanted[&lookup.slot], wait)
-            else {
+            let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], wait) else {
                 return true;
             };
 
-            if result.is_ok() {
-                self.doubted.remove(&lookup.slot);
-            }
-            if result == Err(Code::ReceiptExpired)
-                && let Some(since) = lookup.doubted_since(context, &mut self.doubted)
-            {
-                let goes_on = context.now < since + tuning::TRANSFERS_PATIENCE;
-                let is_done = |asker: &mut Asker| match asker {
+            let silent = || (context.network.validators()).filter(|&it| !lookup.has_answered(it));
+            let has_heard_all = silent().next().is_none();
+            let wanted = self.wanted.get_mut(&lookup.slot).expect("it is open");
+            let goes_on = result == Err(Code::ReceiptExpired)
+                && context.now < lookup.started + tuning::TRANSFERS_PATIENCE
+                && wanted.askers.len() <= may_linger
+                && silent().any(|it| !context.peers.is_gone(it, context.now));
+
+            let mut place = 0;
+            let is_done = |asker: &mut Asker| {
+                place += 1;
+                match asker {
                     Asker::Pool { .. } => true,
-                    Asker::Unpooled(..) => !goes_on,
-                    Asker::Caller(_) => false,
-                };
-                let askers = &mut self
-                    .wanted
-                    .get_mut(&lookup.slot)
-                    .expect("it is open")
-                    .askers;
-                let done = Vec::from_iter(askers.extract_if(.., is_done));
-                if !done.is_empty() {
-                    found.push(EndedLookup {
-                        slot: lookup.slot,
-                        result,
-                        goes_on,
-                        askers: done,
-                    });
-                    return true;
+                    _ if result == Err(Code::NotFound) => place <= lookup.first_askers,
+                    Asker::Caller(_) if context.now >= lookup.started + CALLER_TIMEOUT => true,
+                    _ => !goes_on,
                 }
-                if context.now < lookup.started + CALLER_TIMEOUT && askers.len() <= may_linger {
-                    may_linger -= askers.len();
-                    return true;
-                }
-                result = Err(Code::Unavailable);
+            };
+            let askers = Vec::from_iter(wanted.askers.extract_if(.., is_done));
+            if !askers.is_empty() {
+                found.push(EndedLookup {
+                    slot: lookup.slot,
+                    result,
+                    goes_on,
+                    has_heard_all,
+                    askers,
+                });
             }
 
-            let askers = self.wanted.remove(&lookup.slot).unwrap_or_default().askers;
-            found.push(EndedLookup {
-                slot: lookup.slot,
-                result,
-                goes_on: false,
-                askers,
-            });
-            false
+            if goes_on {
+                may_linger -= wanted.askers.len();
+                lookup.remind(context, id);
+            } else if wanted.askers.is_empty() {
+                self.wanted.remove(&lookup.slot);
+            } else {
+                (wanted.is_open, wanted.queued_for) = (false, None);
+                self.called.push_back(lookup.slot);
+            }
+            goes_on
         });
 
         let answered = found.iter().flat_map(|ended| &ended.askers);
@@ -316,8 +313,10 @@ impl Lookups {
         let lookup = Lookup {
             slot,
             started: context.now,
+            first_askers: self.wanted[&slot].askers.len(),
             asked: asked.into_iter().collect(),
             widened: None,
+            reminded: context.now,
             receipt: None,
             unsettled: BTreeSet::new(),
             not_kept: BTreeSet::new(),
@@ -338,27 +337,19 @@ impl Lookup {
         self.unsettled.contains(&validator) || self.not_kept.contains(&validator)
     }
 
-    /// Since when a validator that has not answered has been waited for, if it still is.
-    fn doubted_since(
-        &self,
-        context: &Context,
-        doubted: &mut LruCache<Slot, Instant, ahash::RandomState>,
-    ) -> Option<Instant> {
-        let is_recent = |time: Instant| context.now < time + tuning::ARCHIVE_PATIENCE;
-        let mut silent = context
-            .network
-            .validators()
-            .filter(|&it| !self.has_answered(it));
-        if !silent.any(|it| context.peers.heard_at(it).is_some_and(is_recent)) {
-            return None;
+    /// Those that have not answered, and can be asked.
+    fn silent(&self, context: &Context) -> Vec<ValidatorId> {
+        Vec::from_iter(context.peers.up().filter(|&it| !self.has_answered(it)))
+    }
+
+    /// Asks those again now and then, since an archive that restarts has lost the question.
+    fn remind(&mut self, context: &mut Context, id: RequestId) {
+        if context.now >= self.reminded + PROMPT {
+            self.reminded = context.now;
+            let silent = self.silent(context);
+            self.asked.extend(&silent);
+            context.ask_again(id, silent, Request::Receipt(self.slot));
         }
-        // A doubt from long ago was another absence's.
-        let earlier = doubted
-            .remove(&self.slot)
-            .filter(|&at| context.now < at + tuning::DOUBT_LASTS);
-        let since = earlier.unwrap_or(context.now);
-        doubted.insert(self.slot, since);
-        is_recent(since).then_some(since)
     }
 
     /// Returns the result, if the lookup has ended. Otherwise asks more validators, once those
@@ -408,11 +399,7 @@ impl Lookup {
         }
 
         if has_waited || (all_answered && self.widened.is_none()) {
-            let silent = context
-                .peers
-                .up()
-                .filter(|&validator| !self.has_answered(validator))
-                .collect();
+            let silent = self.silent(context);
             let more = if is_unconfirmed {
                 draw(context, silent, 2 * tuning::FIRST_FANOUT - self.asked.len())
             } else {
@@ -427,6 +414,14 @@ impl Lookup {
 }
 
 impl EndedLookup {
+    /// What to say, under this `code`, of a settled slot whose receipt nobody has shown.
+    fn not_kept(&self, code: Code) -> Failure {
+        Failure {
+            has_heard_all: Some(self.has_heard_all),
+            ..code.into()
+        }
+    }
+
     /// Tells whoever submitted `signed` what became of its slot.
     pub fn tell(
         &self,
@@ -450,7 +445,7 @@ impl EndedLookup {
                     .push_back(Effect::Confirmed { ticket, bundle });
             }
             Err(Code::ReceiptExpired) => {
-                context.unconfirm(ticket, self.slot, &Code::ReceiptExpired.into())
+                context.unconfirm(ticket, self.slot, &self.not_kept(Code::ReceiptExpired))
             }
             Ok(_) => context.unconfirm(
                 ticket,
@@ -470,13 +465,12 @@ impl EndedLookup {
             match asker {
                 Asker::Pool { .. } => {}
                 Asker::Caller(ticket) => {
-                    context.answer(
-                        *ticket,
-                        self.result
-                            .clone()
-                            .map(Response::Receipt)
-                            .map_err(Failure::from),
-                    );
+                    let result = self.result.clone().map_err(|code| match code {
+                        Code::ReceiptExpired if self.has_heard_all => self.not_kept(code),
+                        Code::ReceiptExpired => self.not_kept(Code::Unavailable),
+                        _ => code.into(),
+                    });
+                    context.answer(*ticket, result.map(Response::Receipt));
                 }
                 Asker::Unpooled(ticket, signed, otherwise) => {
                     self.tell(context, *ticket, signed, otherwise)

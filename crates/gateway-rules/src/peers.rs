@@ -160,11 +160,6 @@ impl Peers {
             .map_or(peer.down, |heard| now >= heard + LIFETIME)
     }
 
-    /// When it last said anything.
-    pub fn heard_at(&self, validator: ValidatorId) -> Option<Instant> {
-        self.peer(validator).heard
-    }
-
     pub fn is_heard(&self, validator: ValidatorId, now: Instant) -> bool {
         self.peer(validator).is_reachable(now)
     }

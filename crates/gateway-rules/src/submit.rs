@@ -50,7 +50,7 @@ impl Submit {
             rounds: BTreeMap::new(),
             recent: Recent::new(context.hasher()),
             certificates: Certificates::default(),
-            lookups: Lookups::new(context),
+            lookups: Lookups::new(),
             evidence: Evidence::new(context),
             flow: Flow::new(context),
         }

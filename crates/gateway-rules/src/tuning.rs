@@ -501,18 +501,8 @@ pub mod lookups {
     /// Validators get two round trips to answer, and this to read the batch from their disks.
     pub const DISK_TIME: Duration = Duration(100);
 
-    /// A validator that has been silent for less than this may be an archive that restarts, so no receipt is called expired
-    /// without its word. A liar can put that answer off by as much, for each slot.
-    pub const ARCHIVE_PATIENCE: Duration = Duration(60_000);
-
-    /// A transfer that is sent again waits only this long, since its sender must have an outcome in bounded time (P5).
+    /// A transfer that is sent again waits this long for an archive, since its sender must have an outcome in bounded time (P5).
     pub const TRANSFERS_PATIENCE: Duration = Duration(10_000);
-
-    /// A slot is granted that patience once in this time.
-    pub const DOUBT_LASTS: Duration = Duration(3_600_000);
-
-    /// For how many slots that is remembered. They take about 6 MB.
-    pub const MAX_DOUBTED: usize = 1 << 16;
 }
 
 /// The payment feed.

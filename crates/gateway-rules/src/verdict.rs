@@ -89,6 +89,7 @@ impl Verdict {
             code,
             proof: proof.filter(|_| code == Code::Conflict),
             blocked: blocked.filter(|_| matches!(code, Code::Conflict | Code::Pending)),
+            has_heard_all: None,
         };
 
         Self {

@@ -7,6 +7,10 @@ use std::fmt::Display;
 const RESEND: &str = "Send the same signed transfer again, here or to another gateway. Never sign another \
                       for this sequence.";
 
+/// When to ask again for a receipt that only an absent validator may keep. That may be away for good, and each lookup has
+/// waited for it already if it was lately heard.
+const OUT_OF_REACH_FOR_MS: u32 = 30_000;
+
 /// The problem for `code`, with what happened this time.
 pub fn problem(code: Code, detail: impl Display) -> Problem {
     let (status, title, next) = match code {
@@ -78,7 +82,7 @@ pub fn problem(code: Code, detail: impl Display) -> Problem {
 }
 
 /// How long to wait before sending the same again, if that can help.
-pub fn retry_after_ms(code: Code) -> Option<u32> {
+fn retry_after_ms(code: Code) -> Option<u32> {
     match code {
         Code::Pending | Code::MissingPredecessor => Some(100),
         // Spread out, so that those who were turned away together do not come back together.
@@ -91,13 +95,23 @@ pub fn retry_after_ms(code: Code) -> Option<u32> {
 }
 
 /// The problem for one of the core's failures.
-pub fn explain(
-    Failure {
+pub fn explain(failure: Failure) -> Problem {
+    if failure.is_out_of_reach() {
+        let detail = "the validators that answered have pruned it, but another may keep it";
+        return Problem {
+            title: "The sequence is settled, but its receipt is out of reach".into(),
+            next: "Ask an indexer or the other party, or ask again later. Do not pay again.".into(),
+            retry: true,
+            retry_after_ms: Some(OUT_OF_REACH_FOR_MS),
+            ..problem(failure.code, detail)
+        };
+    }
+    let Failure {
         code,
         proof,
         blocked,
-    }: Failure,
-) -> Problem {
+        ..
+    } = failure;
     let detail = match code {
         Code::Pending => "no quorum has voted for the transfer yet, and one still may",
         Code::MissingPredecessor => "validators have not settled the sequence before this one",
@@ -122,5 +136,16 @@ pub fn explain(
         proof,
         blocked,
         ..problem(code, detail)
+    }
+}
+
+#[test]
+fn a_receipt_is_gone_for_good_only_if_every_validator_has_said_so() {
+    for (has_heard_all, retry) in [(Some(true), false), (Some(false), true), (None, true)] {
+        let failure = Failure {
+            has_heard_all,
+            ..Code::ReceiptExpired.into()
+        };
+        assert_eq!(explain(failure).retry, retry);
     }
 }

@@ -25,6 +25,9 @@ const LONGEST_HOLD: Duration = Duration::from_secs(35);
 /// How long to leave a gateway alone after a miss, unless it asks for longer.
 pub const PAUSE: Duration = Duration::from_millis(200);
 
+/// A gateway that asks for this long a wait lacks a validator that may never return. One call does not wait for that.
+const TOO_LONG_TO_WAIT_MS: u32 = 30_000;
+
 /// An attempt that got nothing that could be believed.
 #[derive(Debug)]
 pub struct Miss {
@@ -192,6 +195,8 @@ impl Gateway {
             return self.miss(format!("HTTP {status}"));
         };
         let retry = problem.retry.then(|| problem.retry_after_ms.unwrap_or(0));
+        let retry =
+            retry.filter(|&ms| ms < TOO_LONG_TO_WAIT_MS || status == StatusCode::TOO_MANY_REQUESTS);
         let code = if status.is_server_error() {
             Code::Unavailable
         } else {

@@ -1,7 +1,7 @@
 //! Z1003. A receipt is not called expired while the validator that may keep it is slow, or briefly away.
 
 use crate::{backlog::set_links, scripted::Role, world::World};
-use lantern_gateway_rules::Call;
+use lantern_gateway_rules::{Call, Effect, Input};
 use lantern_protocol::{SignedTransfer, api::Code};
 
 /// Only the last validator keeps the transfer's receipt.
@@ -34,49 +34,48 @@ fn an_archive_that_pauses_is_waited_for() {
 }
 
 #[test]
-fn while_an_archive_restarts_the_answer_is_not_final_and_once_it_has_long_gone_it_is() {
+fn no_answer_is_final_until_the_archive_has_given_its_own() {
+    for role in [Role::Dark, Role::Hoarder] {
+        let (mut world, paid) = archived();
+        world.cast(3..4, role);
+        for _ in 0..3 {
+            world.submit(0, 1, vec![paid]);
+            assert_eq!(look_up(&mut world, paid), Err(Code::Unavailable));
+            world.run(7_000);
+            let (_, failure) = world.unconfirmed.pop().expect("it has an outcome in 12 s");
+            assert!(failure.code == Code::ReceiptExpired && failure.is_out_of_reach());
+            world.run(60_000);
+        }
+
+        world.cast(3..4, Role::Honest);
+        assert_eq!(look_up(&mut world, paid), Ok(()));
+        world.validators[3].keeps = false;
+        assert_eq!(look_up(&mut world, paid), Err(Code::ReceiptExpired));
+        world.submit(0, 1, vec![paid]);
+        world.run(1_000);
+        let (_, failure) = &world.unconfirmed[0];
+        assert!(failure.code == Code::ReceiptExpired && !failure.is_out_of_reach());
+    }
+}
+
+#[test]
+fn a_validator_that_has_long_gone_is_not_waited_for() {
     let (mut world, paid) = archived();
     world.cast(3..4, Role::Dark);
     set_links(&mut world, 0..1, 3..4, false);
-    world.submit(0, 1, vec![paid]);
-    assert_eq!(look_up(&mut world, paid), Err(Code::Unavailable));
     world.run(60_000);
-    assert_eq!(world.codes(), [Code::Pending]);
-
     let asked = world.now;
-    assert_eq!(look_up(&mut world, paid), Err(Code::ReceiptExpired));
+    assert_eq!(look_up(&mut world, paid), Err(Code::Unavailable));
     assert!(world.now < asked + 1_000);
 }
 
 #[test]
-fn a_liar_that_ignores_lookups_cannot_put_the_answer_off_for_ever() {
-    let (mut world, paid) = archived();
-    world.cast(3..4, Role::Hoarder);
-    assert_eq!(look_up(&mut world, paid), Err(Code::Unavailable));
-    world.run(60_000);
-    assert_eq!(look_up(&mut world, paid), Err(Code::ReceiptExpired));
-}
-
-/// What is left of Z1003.
-#[test]
-#[should_panic(expected = "it is called expired")]
 fn an_archive_that_is_long_away_does_not_make_its_receipts_expired() {
     let (mut world, paid) = archived();
     world.stall(3, 70_000);
     world.run(65_000);
     let answer = look_up(&mut world, paid);
     assert_ne!(answer, Err(Code::ReceiptExpired), "it is called expired");
-}
-
-#[test]
-fn a_transfer_that_is_sent_again_has_its_outcome_well_within_the_bound() {
-    let (mut world, paid) = archived();
-    world.cast(3..4, Role::Hoarder);
-    for _ in 0..2 {
-        world.submit(0, 1, vec![paid]);
-        world.run(6_000);
-    }
-    assert_eq!(world.codes(), [Code::Pending, Code::ReceiptExpired]);
 }
 
 /// Bug Z1700.
@@ -88,4 +87,31 @@ fn an_archive_that_has_shown_the_receipt_is_waited_for_anew() {
         assert_eq!(look_up(&mut world, paid), Ok(()));
         world.run(61_000);
     }
+}
+
+/// Bug Z1890. The first lookup has its denials, and still waits for the dark validator, when the transfer is paid.
+#[test]
+fn denials_from_before_a_receipt_do_not_answer_a_lookup_that_follows_it() {
+    let mut world = World::new(4, 2);
+    world.cast(3..4, Role::Dark);
+    world.run(5_000);
+    let paid = world.transfer(1, 0, 2, 7);
+    let ask = |ticket| Input::Call {
+        client: ticket,
+        ticket,
+        call: Call::Receipt(paid.transfer.slot()),
+    };
+    world.input(0, ask(1));
+    world.run(20);
+    world.submit(1, 1, vec![paid]);
+    world.run(20);
+    assert_eq!(world.confirmed.len(), 1);
+    world.input(0, ask(2));
+    world.run(3_000);
+
+    let found = world.effects.iter().filter_map(|effect| match effect {
+        Effect::Answered { ticket, result } => Some((*ticket, result.is_ok())),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(found), [(1, false), (2, true)]);
 }
