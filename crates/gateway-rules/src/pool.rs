@@ -700,7 +700,7 @@ impl Pool {
         }
 
         sender.blame_a_retry();
-        if let Some(failure) = sender.stall(context, failed) {
+        if let Some(failure) = sender.stall(context, failed, run.at) {
             self.drop_sender(context, address, &failure);
             return None;
         }

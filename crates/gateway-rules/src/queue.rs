@@ -154,7 +154,11 @@ impl Queue {
         let rank = match self.with_tokens.first() {
             Some(rank) if rank.places_by_weight <= even_share => rank,
             _ if self.free(window) == 0 => return None,
-            _ if lead <= 0 => return self.by_rest.keys().next().map(|(.., sender)| *sender),
+            _ if lead <= 0
+                && let Some((.., sender)) = self.by_rest.keys().next() =>
+            {
+                return Some(*sender);
+            }
             _ => self.order.first()?,
         };
         let line = &self.lines[&rank.client];
@@ -253,4 +257,24 @@ impl Queue {
             first.remove();
         }
     }
+}
+
+/// Bug Z1891.
+#[test]
+fn a_crowd_in_which_all_have_lost_their_turns_by_rest_goes_by_client() {
+    let mut queue = Queue::new(ahash::RandomState::with_seeds(1, 2, 3, 4));
+    let owner = Owner {
+        client: 1,
+        weight: 1,
+        is_listed: false,
+    };
+    let stuck = Places {
+        count: 2 * usize::from(BASE_DEPTH),
+        is_stuck: true,
+    };
+    queue.crowd = Some(0);
+    queue.set_places(owner, Places::default(), stuck, 0);
+    queue.push(owner, Instant::ZERO, Instant::ZERO, Lane::default());
+    queue.set_places(owner, stuck, Places::default(), 0);
+    assert_eq!(queue.next(100), Some(Lane::default()));
 }

@@ -110,6 +110,8 @@ pub struct SentRun {
 pub struct Stall {
     pub since: Instant,
     failures: u32,
+    /// Whether it has been told "not yet" since a round last had no quorum.
+    was_refused: bool,
     /// The best reason known, and the sequence that it was given for.
     failure: Failure,
     sequence: u64,
@@ -296,8 +298,13 @@ impl Sender {
         backoff.max(context.clients.least_backoff(self.transfers[0].client))
     }
 
-    /// Notes that its first transfer fell short. Returns the reason to drop the sender, if the time has come.
-    pub fn stall(&mut self, context: &mut Context, failed: &FailedRun) -> Option<Failure> {
+    /// Notes that its first transfer, which was `sent` then, fell short. Returns the reason to drop the sender, if the time has come.
+    pub fn stall(
+        &mut self,
+        context: &mut Context,
+        failed: &FailedRun,
+        sent: Instant,
+    ) -> Option<Failure> {
         let now = context.now;
         let verdict = &failed.verdict;
         let sequence = failed.slot.sequence;
@@ -305,6 +312,7 @@ impl Sender {
             Box::new(Stall {
                 since: now,
                 failures: 0,
+                was_refused: false,
                 failure: Code::Pending.into(),
                 sequence,
                 charged: None,
@@ -315,7 +323,10 @@ impl Sender {
             || (verdict.failure.blocked.is_some() && stall.failure.code == Code::Pending);
         // A conflict stays true. But "not yet" is true only of the round that said it, and its time is no part of an outage's.
         let has_lapsed = is_not_yet(stall.failure.code);
-        if has_lapsed && !failed.had_quorum {
+        let is_old = now >= sent + Duration(context.settings.refused_hold_ms);
+        let begins = is_not_yet(verdict.failure.code) && (is_old || !stall.was_refused);
+        stall.was_refused = begins || (stall.was_refused && failed.had_quorum);
+        if begins || (has_lapsed && !failed.had_quorum) {
             stall.since = now;
         }
         if says_more || has_lapsed || stall.sequence != sequence {

@@ -507,3 +507,21 @@ fn other_replies_do_not_keep_an_old_status_alive() {
     let views = world.gateways[0].validators();
     assert_eq!([views[0].voting, views[1].voting], [false, true]);
 }
+
+/// Bug Z1892. The predecessor is paid elsewhere as soon as the stall has ended.
+#[test]
+fn a_stall_does_not_use_up_the_wait_for_a_predecessor() {
+    for (refused_for, stalled_for) in [(0, 15_000), (500, 6_000)] {
+        let mut world = World::new(4, 20);
+        if refused_for > 0 {
+            world.submit(0, 1, vec![world.transfer(1, 1, 2, 1)]);
+            world.run(refused_for);
+        }
+        (0..4).for_each(|validator| world.stall(validator, stalled_for));
+        world.submit(0, 1, vec![world.transfer(1, 1, 2, 1)]);
+        world.run(stalled_for + 200);
+        world.submit(1, 1, vec![world.transfer(1, 0, 2, 1)]);
+        world.run(3_000);
+        assert_eq!((world.confirmed.len(), world.codes()), (2, vec![]));
+    }
+}
