@@ -1,6 +1,6 @@
 # Z1703: After a gap, one event from an older gateway makes a feed skip an archive
 
-> 2027-01-09, `d4ce3c25`. Rank 3. **Open.**
+> 2027-01-09, `d4ce3c25`. Rank 3. **Fixed.**
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A model found it, as a tester of the gateway's fixes. Three validators had prune
 
 ## The fix
 
-None was built. The mark could be inverted, so that every older cursor needs every feed. Each such subscriber would then keep a hole open for every dark validator. The subscriber is told of the gap, and the bug ends with the upgrade.
+A cursor now begins with a zero, which says that its marks are whole. An older gateway drops that too, and then every feed is needed.
 
 ## What it cost
 
-Nothing.
+A subscriber that comes from an older gateway has every validator's log read from its cursor, once. It keeps a hole open for each dark validator.
 
 ## Tests
 
-`after_a_gap_an_archive_is_still_read_with_a_cursor_from_an_older_gateway` in `gateway-rules/tests/gateway/feed.rs` is expected to fail.
+`after_a_gap_an_archive_is_still_read_with_a_cursor_from_an_older_gateway` in `gateway-rules/tests/gateway/feed.rs`.

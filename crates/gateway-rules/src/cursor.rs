@@ -6,7 +6,12 @@ use std::{fmt, str::FromStr};
 /// For each validator, a position before which the subscriber has every payment in that validator's feed.
 /// One that is not named is read from its start. A cursor that names none is written `oldest`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Cursor(pub(super) Vec<(ValidatorId, Place)>);
+pub struct Cursor {
+    pub(super) places: Vec<(ValidatorId, Place)>,
+    /// Whether it says which feeds are needed, which a zero before it marks. An older gateway drops all such marks, so
+    /// after that every feed is needed.
+    pub(super) states_needs: bool,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Place {
@@ -20,8 +25,12 @@ pub(super) struct Place {
 
 impl Cursor {
     pub(super) fn place(&self, validator: ValidatorId) -> Place {
-        let found = self.0.binary_search_by_key(&validator, |(named, _)| *named);
-        found.map_or_else(|_| Place::default(), |at| self.0[at].1)
+        let found = self
+            .places
+            .binary_search_by_key(&validator, |(named, _)| *named);
+        let mut place = found.map_or_else(|_| Place::default(), |at| self.places[at].1);
+        place.is_needed |= !self.states_needs;
+        place
     }
 }
 
@@ -33,11 +42,12 @@ impl fmt::Display for Cursor {
             let Position { incarnation, index } = place.at;
             format!("{validator}.{needed}{incarnation}.{mark}{index}")
         };
-        let parts: Vec<_> = self.0.iter().map(part).collect();
+        let parts: Vec<_> = self.places.iter().map(part).collect();
         if parts.is_empty() {
             f.write_str("oldest")
         } else {
-            f.write_str(&parts.join("-"))
+            let mark = if self.states_needs { "0" } else { "" };
+            write!(f, "{mark}{}", parts.join("-"))
         }
     }
 }
@@ -47,7 +57,10 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
         if text == "oldest" {
-            return Ok(Self(Vec::new()));
+            return Ok(Self {
+                places: Vec::new(),
+                states_needs: true,
+            });
         }
         let part = |part: &str| {
             let (validator, rest) = part.split_once('.')?;
@@ -73,7 +86,10 @@ impl FromStr for Cursor {
             .collect::<Option<_>>()
             .ok_or(Invalid::Encoding)?;
         if sources.is_sorted_by(|a, b| a.0 < b.0) {
-            Ok(Self(sources))
+            Ok(Self {
+                places: sources,
+                states_needs: text.starts_with('0') && !text.starts_with("0."),
+            })
         } else {
             Err(Invalid::Encoding)
         }

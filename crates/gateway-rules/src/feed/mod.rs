@@ -97,7 +97,7 @@ impl Feed {
         accounts.sort_unstable();
         accounts.dedup();
         let has_token = context.settings.weights.contains_key(&client);
-        let mut named = cursor.iter().flat_map(|cursor| &cursor.0);
+        let mut named = cursor.iter().flat_map(|cursor| &cursor.places);
         let admitted =
             if named.any(|(validator, _)| context.network.committee().key(*validator).is_none()) {
                 Err(Code::Invalid.into())
@@ -377,10 +377,13 @@ impl Feed {
             .validators()
             .zip(positions)
             .filter(|(_, place)| place.at != Position::default() || place.is_needed);
-        let cursor = Cursor(named.collect()).to_string();
+        let cursor = Cursor {
+            places: named.collect(),
+            states_needs: true,
+        };
         let event = PaymentEvent {
             bundles,
-            cursor,
+            cursor: cursor.to_string(),
             gap,
             missing,
         };

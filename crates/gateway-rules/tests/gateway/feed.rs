@@ -1744,15 +1744,16 @@ fn a_subscription_that_cannot_begin_is_refused() {
     assert_none_missed(&world, &[2]);
 }
 
-/// Bug Z1703. An older gateway writes the cursor back without the zero before an incarnation.
+/// Bug Z1703. An older gateway writes the cursor back without the zeros before it and before an incarnation.
 #[test]
-#[should_panic(expected = "the archive was not read")]
 fn after_a_gap_an_archive_is_still_read_with_a_cursor_from_an_older_gateway() {
     let mut world = archive_away();
     subscribe(&mut world, 0, 1, Some("oldest"));
     world.run(15_000);
     world.input(0, Input::Unsubscribe(1));
     let unmarked = cursor(&world, 1).replace(".00.", ".0.");
+    let (first, rest) = unmarked.split_once('.').unwrap();
+    let unmarked = format!("{}.{rest}", first.parse::<u16>().unwrap());
     subscribe(&mut world, 1, 1, Some(&unmarked));
     world.run(15_000);
 
