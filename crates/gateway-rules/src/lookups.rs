@@ -131,6 +131,11 @@ impl Lookups {
         }
     }
 
+    /// How many slots are being looked up, or wait for that.
+    pub fn slots(&self) -> usize {
+        self.wanted.len()
+    }
+
     pub fn is_busy(&self) -> bool {
         !self.wanted.is_empty() || !self.calls.is_empty()
     }

@@ -49,6 +49,8 @@ struct Peer {
     /// The time of issue of the newest batch that it was sent twice.
     resent: WallTime,
     status: Option<Status>,
+    /// When the latest poll was sent that found it voting, with no lock.
+    unlocked: Option<Instant>,
     /// How far its clock was ahead of ours.
     clock_offset: i64,
     /// When it last turned a batch down, for its time of issue or for lack of room, unless it has voted since.
@@ -256,6 +258,12 @@ impl Peers {
         let mut voting = self.voting(now);
         voting.retain(|&id| self.peer(id).status.as_ref().is_some_and(is_stranded));
         voting
+    }
+
+    /// Whether each of a quorum has had no lock, at some moment since `time`.
+    pub fn had_no_locks_since(&self, time: Instant) -> bool {
+        let unlocked = self.peers.iter().filter(|peer| peer.unlocked >= Some(time));
+        unlocked.count() >= self.quorum
     }
 
     /// The latest time since which a quorum has been heard from.
@@ -521,6 +529,9 @@ impl Peer {
         *least = round_trip.min(*least);
         self.status = Some(status.clone());
         self.polled = sent;
+        if status.locked == 0 && status.phase == Phase::Voting {
+            self.unlocked = Some(sent);
+        }
 
         if let Some(vote_time) = self.last_vote_time.take() {
             // The vote may have met a shorter queue than the status tells of, and the least sample is the one that counts.

@@ -13,6 +13,7 @@ mod let_go;
 mod sender;
 mod sendings;
 mod turns;
+mod wariness;
 
 pub use sender::Pooled;
 
@@ -36,6 +37,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeSet, BinaryHeap},
 };
+use wariness::Wariness;
 
 /// Why a transfer was not pooled.
 pub enum Unpooled {
@@ -66,6 +68,8 @@ pub struct BatchLimits {
     pub may_repeat: bool,
     /// Only a sender's latest run is judged. So one that has had no receipt for this long repeats no more, and gets a verdict.
     pub repeat_for: Duration,
+    /// How many senders may be held back for a lookup.
+    pub lookups: usize,
 }
 
 /// The runs for one batch.
@@ -76,6 +80,8 @@ pub struct Runs {
     pub repeats: usize,
     /// The slots to look up, for senders whose runs may be replays, each with the client in whose turn that is done.
     pub to_look_up: Vec<(Client, Slot)>,
+    /// The same, for senders that [wait](wariness) until a quorum has denied the receipt.
+    pub to_clear: Vec<(Client, Slot)>,
 }
 
 pub struct Pool {
@@ -83,6 +89,7 @@ pub struct Pool {
     senders: HashMap<Lane, Box<Sender>, ahash::RandomState>,
     schedule: Schedule,
     let_go: LetGo,
+    wariness: Wariness,
     /// The turns that senders keep, and until when.
     kept_turns: HashMap<Lane, (Instant, Instant), ahash::RandomState>,
     next_sweep: Instant,
@@ -104,6 +111,7 @@ impl Pool {
             senders: HashMap::with_hasher(context.hasher()),
             schedule: Schedule::new(context.hasher()),
             let_go: LetGo::new(context),
+            wariness: Wariness::beginning(context.now),
             kept_turns: HashMap::with_hasher(context.hasher()),
             next_sweep: Instant::ZERO,
             oldest_progress: Instant::ZERO,
@@ -448,6 +456,11 @@ impl Pool {
     /// Moves senders, queues those that may go again, and drops those that have waited too long.
     pub fn tick(&mut self, context: &mut Context, may_repeat: bool) {
         self.withdraw_closed(context);
+        // What it forgets while a quorum votes is old, and has long been finished.
+        if self.let_go.take_overflow() && !context.peers.has_voters(context.now) {
+            self.wariness = Wariness::beginning(context.now);
+        }
+        self.wariness.tick(context);
         self.move_senders(context);
 
         let now = context.now;
@@ -565,6 +578,20 @@ impl Pool {
                     .all(|pooled| is_in_debt(pooled.client))
             {
                 self.drop_sender(context, address, &Code::Overloaded.into());
+                continue;
+            }
+
+            if self.wariness.is_wary()
+                && sender.is_unchecked()
+                && (sender.is_held_back || runs.to_clear.len() < limits.lookups)
+            {
+                sender.is_held_back = true;
+                runs.to_clear.push((
+                    sender.owner.client,
+                    sender.transfers[0].signed.transfer.slot(),
+                ));
+                let until = now + tuning::SWEEP_INTERVAL;
+                self.schedule.set_state(sender, State::BackingOff { until });
                 continue;
             }
 
@@ -738,6 +765,20 @@ impl Pool {
         let sender = self.senders.get_mut(&slot.lane());
         if let Some(contest) = sender.and_then(|sender| sender.contest.as_mut()) {
             contest.unsettled_from = contest.unsettled_from.min(slot.sequence);
+        }
+    }
+
+    /// A quorum has denied the receipt for `slot`, so a sender that was held back for that may go.
+    pub fn clear(&mut self, context: &mut Context, slot: Slot) {
+        if let Some(sender) = self.senders.get_mut(&slot.lane())
+            && sender.is_held_back
+            && sender.is_unchecked()
+            && sender.transfers[0].sequence() == slot.sequence
+        {
+            (sender.is_held_back, sender.is_cleared) = (false, true);
+            if matches!(sender.state, State::BackingOff { .. }) {
+                self.schedule.requeue(context, sender);
+            }
         }
     }
 

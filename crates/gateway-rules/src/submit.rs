@@ -20,6 +20,7 @@ use super::{
     siblings::{SiblingId, SiblingMessage, Siblings},
     tuning::{
         TICK, cost,
+        pool::MAX_WARY_LOOKUPS,
         round::{BUSY_BEFORE_RELAY, are_few},
         submit as tuning,
     },
@@ -290,6 +291,7 @@ impl Submit {
             window: self.flow.window(),
             transfers: self.flow.full_batch(context),
             may_repeat: self.flow.may_repeat(context),
+            lookups: MAX_WARY_LOOKUPS.saturating_sub(self.lookups.slots()),
             repeat_for: (self.flow.round_trip() + self.flow.interval(context)) * 2,
         };
         let id = context.next_id();
@@ -297,9 +299,13 @@ impl Submit {
             transfers,
             repeats,
             to_look_up,
+            to_clear,
         } = self.pool.next_batch(context, id, limits);
         for (client, slot) in to_look_up {
             self.lookups.ask(client, slot, false, &[]);
+        }
+        for (client, slot) in to_clear {
+            self.lookups.ask(client, slot, true, &[]);
         }
         if transfers.is_empty() {
             return;
@@ -538,6 +544,9 @@ impl Submit {
             }
         } else {
             self.pool.seems_unsettled(found.slot);
+            if found.result == Err(Code::NotFound) {
+                self.pool.clear(context, found.slot);
+            }
         }
         found.tell_askers(context);
     }

@@ -145,6 +145,13 @@ pub mod pool {
 
     /// How many transfers are remembered after they have left the pool with no outcome. That takes about 20 MB.
     pub const MAX_LET_GO: usize = 1 << 16;
+
+    /// For how long a quorum must have voted, before a gateway that has forgotten transfers takes them to be finished.
+    pub const WARY_FOR: Duration = Duration(10_000);
+
+    /// The most slots that it looks up at once meanwhile. Further senders go unchecked, or a busy gateway would restart
+    /// into a backlog.
+    pub const MAX_WARY_LOOKUPS: usize = 1_024;
 }
 
 /// What each client may hold and spend.

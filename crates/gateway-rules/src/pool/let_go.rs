@@ -18,13 +18,20 @@ struct Kept {
 pub struct LetGo {
     /// In the order in which they were last let go.
     kept: LruCache<Slot, Kept, ahash::RandomState>,
+    has_overflowed: bool,
 }
 
 impl LetGo {
     pub fn new(context: &Context) -> Self {
         Self {
             kept: LruCache::with_hasher(tuning::MAX_LET_GO, context.hasher()),
+            has_overflowed: false,
         }
+    }
+
+    /// Whether it has forgotten a transfer since the last call.
+    pub fn take_overflow(&mut self) -> bool {
+        std::mem::take(&mut self.has_overflowed)
     }
 
     /// Takes a transfer that has left the pool for this `failure`, and tells whoever waits for it.
@@ -44,7 +51,8 @@ impl LetGo {
                 sendings,
                 known_rival: rival.or_else(|| earlier?.known_rival.clone()),
             };
-            self.kept.insert(slot, kept);
+            let is_full = self.kept.len() == self.kept.capacity();
+            self.has_overflowed |= self.kept.insert(slot, kept).is_none() && is_full;
         } else if let Some(kept) = self.kept.peek(&slot)
             && kept.signed.transfer == signed.transfer
         {

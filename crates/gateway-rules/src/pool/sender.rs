@@ -158,6 +158,9 @@ pub struct Sender {
     pub settled_below: u64,
     /// Whether it was taken back from a home that confirmed nothing for it. It is then passed again only if we are cut off.
     pub is_reclaimed: bool,
+    /// Whether it waits for a quorum to [deny its receipt](super::wariness), and whether one has.
+    pub is_held_back: bool,
+    pub is_cleared: bool,
     pub contest: Option<Box<Contest>>,
     /// How often its run has begun with a slot that was said to be settled.
     settled_runs: u32,
@@ -180,6 +183,8 @@ impl Sender {
             stall: None,
             settled_below: 0,
             is_reclaimed: false,
+            is_held_back: false,
+            is_cleared: false,
             contest: None,
             settled_runs: 0,
         }
@@ -202,6 +207,11 @@ impl Sender {
         let numbered = self.transfers.iter().zip(self.settled_below..=u64::MAX);
         (numbered.take_while(|_| self.settled_below > 0))
             .filter_map(|(pooled, next)| (pooled.sequence() > next).then_some(&**pooled))
+    }
+
+    /// Whether its first transfer has never gone out, and nothing shows that the slot is free.
+    pub fn is_unchecked(&self) -> bool {
+        !self.is_cleared && self.sent.is_none() && !self.transfers[0].sendings.may_be_held()
     }
 
     /// Whether the transfer at `sequence` is out for votes, or with a sibling.

@@ -332,15 +332,69 @@ fn after_an_outage_a_transfer_that_lacks_its_predecessor_is_told_so() {
     assert_eq!(world.confirmed[1].0, other.transfer);
 }
 
+/// The gateway restarts in the [outage], which goes on for a while. Then it is brought the rival.
+fn restart() -> (World, [SignedTransfer; 2]) {
+    let (mut world, rivals) = outage();
+    world.validators[..2]
+        .iter_mut()
+        .for_each(|it| it.locked = 1);
+    world.gateways[0] = Gateway::new(world.network.clone(), Settings::default(), 3);
+    world.run(60_000);
+    world.cast(0..4, Role::Honest);
+    world.submit(0, 2, vec![rivals[1]]);
+    (world, rivals)
+}
+
+/// The other gateway stands in for the holders, who finish the first transfer.
+#[track_caller]
+fn assert_held_back(mut world: World, [first, rival]: [SignedTransfer; 2]) {
+    let other = world.transfer(7, 0, 2, 1);
+    world.submit(0, 3, vec![other]);
+    world.run(500);
+    assert_eq!(world.confirmed[0].0, other.transfer);
+
+    world.run(5_000);
+    world.submit(1, 1, vec![first]);
+    world.run(2_000);
+    assert!(!was_sent(&world, &rival), "the rival was forwarded");
+    assert_eq!(world.codes().last(), Some(&Code::Conflict));
+}
+
 /// Bug Z1581.
 #[test]
-#[should_panic(expected = "the rival was forwarded")]
 fn a_restart_does_not_free_the_slot() {
-    let (mut world, [_, rival]) = outage();
-    world.gateways[0] = Gateway::new(world.network.clone(), Settings::default(), 3);
+    let (world, rivals) = restart();
+    assert_held_back(world, rivals);
+}
+
+/// Bug Z1581.
+#[test]
+fn a_memory_that_overflows_in_an_outage_does_not_free_the_slot() {
+    let (mut world, rivals) = outage();
+    world.validators[..2]
+        .iter_mut()
+        .for_each(|it| it.locked = 1);
+    world.cast(0..2, Role::Busy);
+    set_links(&mut world, 0..1, 0..4, true);
+    for from in 10..26 {
+        let run = (0..4_096).map(|sequence| world.transfer(from, sequence, 5, 1));
+        world.submit(0, from, run.collect());
+        await_answer(&mut world);
+    }
+    let forgotten = world.gateways[0].crowded_out(rivals[0].transfer.slot());
+    assert_eq!(forgotten.code, Code::Overloaded);
+
     world.cast(0..4, Role::Honest);
-    world.submit(0, 2, vec![rival]);
-    world.run(5_000);
+    world.submit(0, 2, vec![rivals[1]]);
+    assert_held_back(world, rivals);
+}
+
+/// What is left of Z1581.
+#[test]
+#[should_panic(expected = "the rival was forwarded")]
+fn a_restart_does_not_free_a_slot_that_its_holders_cannot_finish() {
+    let (mut world, [_, rival]) = restart();
+    world.run(20_000);
     assert!(!was_sent(&world, &rival), "the rival was forwarded");
 }
 
