@@ -333,6 +333,14 @@ impl Peers {
         self.batches.truncate(tuning::LATEST_BATCHES);
     }
 
+    /// Notes that a batch with no quorum still waits for this validator, which says as much as a new batch would.
+    pub fn still_awaited(&mut self, now: Instant, validator: ValidatorId) {
+        let peer = &mut self.peers[usize::from(validator)];
+        if peer.is_serving(now) {
+            peer.unvoted = peer.lately_unvoted(now).map(|(first, _)| (first, now));
+        }
+    }
+
     /// Notes that a transfer has long had the votes of `supporters` alone, through no fault that its sender can be shown
     /// to have. The others are not counted as voting, unless receipts have lately held their votes.
     pub fn stalled(&mut self, now: Instant, supporters: &[Vote]) {

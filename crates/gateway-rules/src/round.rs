@@ -440,6 +440,9 @@ impl Round {
         self.next_resend_check = now + tuning::RESEND_CHECK_INTERVAL;
         if self.quorum_at.is_none() && now >= self.issued + tuning::BUSY_BEFORE_RELAY {
             self.offer_relay_to_silent(context);
+            for awaited in &self.awaited {
+                context.peers.still_awaited(now, awaited.validator);
+            }
         }
 
         let is_late = now >= self.issued + (round_trip * 2).min(LONGEST_SPAN);

@@ -258,18 +258,18 @@ impl Sender {
             .for_each(|pooled| pooled.sendings.add());
     }
 
-    /// Whether it queues here although its home is elsewhere, or is away at a sibling that is gone, is stalled or has lost it.
+    /// Whether it queues here, or waits here in vain, although its home is elsewhere, or is away at a sibling that is gone, is stalled or has lost it.
     pub fn is_misplaced(&self, context: &Context) -> bool {
         match self.state {
             State::Away { home, end } => {
                 end == 0 || !context.siblings.can_be_home(home) || context.siblings.is_stalled(home)
             }
-            State::Queued => {
-                self.sent.is_none()
+            state => {
+                let is_unsent = state == State::Queued && self.sent.is_none();
+                (is_unsent || context.siblings.is_cut_off())
                     && context.siblings.home(&self.address.owner).is_some()
                     && !self.stays_here(context)
             }
-            State::Waiting | State::Eager | State::BackingOff { .. } => false,
         }
     }
 

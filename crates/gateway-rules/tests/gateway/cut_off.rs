@@ -160,7 +160,6 @@ fn a_sender_comes_back_from_a_home_that_has_lost_its_quorum() {
 
 /// Bug Z1705. Each further sibling that lacks the same link would add a round.
 #[test]
-#[should_panic(expected = "it sat out two rounds")]
 fn a_gateway_that_needs_a_vote_which_never_comes_soon_pays_through_its_sibling() {
     let settings = Settings {
         siblings: 1,
