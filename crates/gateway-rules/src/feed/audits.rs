@@ -179,10 +179,17 @@ impl Feed {
         !may_be_disproved || context.now >= since + tuning::QUICK_AUDIT
     }
 
-    /// What an honest validator must have credited, and can no longer show the subscriber.
+    /// What an honest validator must have credited, and none can show the subscriber. A feed that is unread may be an archive's.
     pub(super) fn missing(&self, context: &Context, ticket: Ticket) -> u128 {
         let subscriber = self.subscribers.get(ticket);
-        let answers = subscriber.audit.iter().flat_map(|audit| &audit.answered);
+        let all_are_read = |audit: &&Audit| {
+            (self.sources.iter()).all(|source| source.is_read_since(ticket, audit.started))
+        };
+        let answers = subscriber
+            .audit
+            .iter()
+            .filter(all_are_read)
+            .flat_map(|audit| &audit.answered);
         let mut amounts = Vec::from_iter(answers.filter_map(|(&validator, answer)| {
             let is_read = self.sources[usize::from(validator)].is_read_since(ticket, answer.at);
             (subscriber.sums.unshown(validator, answer.sum)).filter(|_| is_read)

@@ -1685,7 +1685,7 @@ fn after_a_gap_an_archive_is_still_read_here_or_at_the_next_gateway() {
         world.cast(3..4, Role::Honest);
         world.run(15_000);
         assert_eq!(amounts(&world, 1).len(), 20);
-        assert_eq!(cursor(&world, 1), "0.0.020-1.0.020-2.0.020-3.0.020");
+        assert_eq!(cursor(&world, 1), "00.0.020-1.0.020-2.0.020-3.0.020");
     }
 }
 
@@ -1760,4 +1760,23 @@ fn after_a_gap_an_archive_is_still_read_with_a_cursor_from_an_older_gateway() {
     world.cast(3..4, Role::Honest);
     world.run(15_000);
     assert_eq!(amounts(&world, 1).len(), 20, "the archive was not read");
+}
+
+/// Bug Z1801.
+#[test]
+fn nothing_is_called_missing_while_an_archive_may_yet_show_it() {
+    let mut world = World::new(4, 20);
+    subscribe(&mut world, 1, 1, None);
+    world.run(6_500);
+    crate::backlog::set_links(&mut world, 1..2, 0..4, false);
+    world.submit(0, 1, vec![world.transfer(2, 0, SHOP, 7)]);
+    world.run(500);
+    world.validators[..3].iter_mut().for_each(Scripted::prune);
+    world.stall(3, 8_000);
+    crate::backlog::set_links(&mut world, 1..2, 0..4, true);
+    world.run(20_000);
+
+    assert_eq!(amounts(&world, 1).len(), 1);
+    let gaps = events(&world, 1).filter(|event| event.gap);
+    assert_eq!(Vec::from_iter(gaps.map(|event| event.missing)), [0]);
 }

@@ -89,7 +89,7 @@ fn an_archive_that_has_shown_the_receipt_is_waited_for_anew() {
     }
 }
 
-/// Bug Z1890. The first lookup has its denials, and still waits for the dark validator, when the transfer is paid.
+/// Bug Z1800. The first lookup has its denials, and still waits for the dark validator, when the transfer is paid.
 #[test]
 fn denials_from_before_a_receipt_do_not_answer_a_lookup_that_follows_it() {
     let mut world = World::new(4, 2);

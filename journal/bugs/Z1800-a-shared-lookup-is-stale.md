@@ -1,10 +1,10 @@
-# Z1890: A lookup says `not_found` just after the receipt was given
+# Z1800: A lookup says `not_found` just after the receipt was given
 
 > 2027-01-09, `8c27150a`. Rank 2. **Fixed.**
 
 ## How it showed
 
-Models saw it twice, as testers: a 404 came 4 ms and 83 ms after that slot's receipt. Neither could repeat it. This cause was found by reading, and fits both.
+A model found it, as a tester. One validator was 200 ms away, and someone asked for a slot's receipt just before it was paid. A lookup that began after the payer had that receipt got 404, ten times of 20.
 
 ## The cause
 
