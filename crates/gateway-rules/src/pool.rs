@@ -144,7 +144,7 @@ impl Pool {
         if pooled.signed.transfer != signed.transfer {
             return Some(Err(Unpooled::Conflicting(Box::new(pooled.signed))));
         }
-        let has_ticket = pooled.add_ticket(by.ticket);
+        let has_ticket = pooled.add_ticket(by);
         let owner = sender.owner;
 
         if pooled.client != by.owner.client {
@@ -152,16 +152,16 @@ impl Pool {
         }
         self.schedule.take_better_turn(context, sender, by);
 
-        // Whoever takes the sender over also takes a ticket, or its first owner could keep all of those.
+        // Anyone who has seen a transfer could otherwise keep all of its tickets. Whoever takes the sender over gets one too.
         if !has_ticket {
-            if sender.owner == owner {
-                return Some(Err(Unpooled::Crowded));
-            }
             let pooled = &mut sender.transfers[index];
-            let last = pooled.tickets().last().expect("all are taken");
-            pooled.remove_ticket(last);
-            pooled.add_ticket(by.ticket);
-            context.unconfirm(last, signed.transfer.slot(), &Code::Pending.into());
+            let last = pooled.tickets().last().filter(|_| sender.owner != owner);
+            let Some(spare) = pooled.spare_ticket(context, by.owner).or(last) else {
+                return Some(Err(Unpooled::Crowded));
+            };
+            pooled.remove_ticket(spare);
+            pooled.add_ticket(by);
+            context.unconfirm(spare, signed.transfer.slot(), &Code::Pending.into());
         }
         Some(Ok(()))
     }

@@ -34,7 +34,7 @@ pub struct Pooled {
     /// Whose room in the pool it takes.
     pub(super) client: Client,
     pub(super) sendings: Sendings,
-    tickets: SmallVec<[Ticket; 2]>,
+    tickets: SmallVec<[(Ticket, Client); 2]>,
 }
 
 impl Pooled {
@@ -50,25 +50,42 @@ impl Pooled {
             cause,
             client: by.owner.client,
             sendings,
-            tickets: smallvec![by.ticket],
+            tickets: smallvec![(by.ticket, by.owner.client)],
         }
     }
 
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
-        self.tickets.iter().copied()
+        self.tickets.iter().map(|(ticket, _)| *ticket)
+    }
+
+    fn has_ticket(&self, ticket: Ticket) -> bool {
+        self.tickets().any(|other| other == ticket)
     }
 
     /// Returns false if there is no room for it.
-    pub(super) fn add_ticket(&mut self, ticket: Ticket) -> bool {
-        if !self.tickets.contains(&ticket) && self.tickets.len() < tuning::MAX_TICKETS {
-            self.tickets.push(ticket);
+    pub(super) fn add_ticket(&mut self, by: Submitter) -> bool {
+        if !self.has_ticket(by.ticket) && self.tickets.len() < tuning::MAX_TICKETS {
+            self.tickets.push((by.ticket, by.owner.client));
         }
-        self.tickets.contains(&ticket)
+        self.has_ticket(by.ticket)
+    }
+
+    /// The latest ticket of the client that has most, if that has more than `owner` would. A stranger gives way to a token.
+    pub(super) fn spare_ticket(&self, context: &Context, owner: Owner) -> Option<Ticket> {
+        let load = |client, added| {
+            let held = self.tickets.iter().filter(|it| it.1 == client).count();
+            (
+                held + added,
+                !context.settings.weights.contains_key(&client),
+            )
+        };
+        let &(ticket, client) = self.tickets.iter().max_by_key(|it| load(it.1, 0))?;
+        (load(client, 0) > load(owner.client, 1)).then_some(ticket)
     }
 
     /// Returns whether anyone still waits.
     pub(super) fn remove_ticket(&mut self, ticket: Ticket) -> bool {
-        self.tickets.retain(|other| *other != ticket);
+        self.tickets.retain(|(other, _)| *other != ticket);
         !self.tickets.is_empty()
     }
 
@@ -442,9 +459,7 @@ impl Sender {
         let may_begin = |&index: &usize| {
             let (before, pooled) = (&self.transfers[index - 1], &self.transfers[index]);
             before.sequence() + 1 < pooled.sequence()
-                || pooled
-                    .tickets()
-                    .any(|ticket| !before.tickets.contains(&ticket))
+                || pooled.tickets().any(|ticket| !before.has_ticket(ticket))
         };
         let held_up = if self.settled_runs > 0 { 1 } else { length };
         let slots: Vec<_> = (held_up..self.transfers.len())

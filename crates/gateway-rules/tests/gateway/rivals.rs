@@ -420,3 +420,33 @@ fn a_laggard_that_refuses_for_a_gap_does_not_make_an_unfunded_transfer_keep_its_
     world.run(2_000);
     assert_eq!(world.confirmed[0].0, sound.transfer);
 }
+
+/// Bug Z1802. The strangers are one address, or else many, and then the payer has a token.
+#[test]
+fn copies_of_a_transfer_do_not_keep_its_receipt_from_its_payer() {
+    for addresses in [1, 100] {
+        let mut world = World::new(4, 20);
+        if addresses > 1 {
+            world.gateways[0].set_weights([(1, 1)].into());
+        }
+        let signed = world.transfer(1, 0, 2, 1);
+        for ticket in 100..200 {
+            if ticket == 150 {
+                world.submit(0, 1, vec![signed]);
+            }
+            let transfers = vec![signed].verified(&world.network).unwrap();
+            let client = 100 + ticket % addresses;
+            world.input(
+                0,
+                Input::Submit {
+                    client,
+                    ticket,
+                    transfers,
+                },
+            );
+        }
+        assert!(world.unanswered.contains(&(0, 1, signed.transfer.slot())));
+        world.run(100);
+        assert_eq!((world.confirmed.len(), world.unanswered.len()), (32, 0));
+    }
+}
