@@ -95,3 +95,26 @@ async fn a_feed_has_status_200_only_once_it_has_begun() {
     (0..2).for_each(|id| net.launch(Server::Validator(id)));
     assert_ne!(follow(Client::new().get(&feed), |_| true).await, "");
 }
+
+/// Bug Z1890.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_browsers_event_source_is_kept_waiting_until_its_feed_can_begin() {
+    let mut net = Net::start("");
+    (0..4).for_each(|id| net.kill(Server::Validator(id)));
+    reconfigure(&mut net, |_| ());
+    let feed = url(
+        &net,
+        0,
+        &format!("/v1/accounts/{}/payments", net.address("bob")),
+    );
+    let browser = (Client::new().get(&feed))
+        .header("accept", "text/event-stream")
+        .header("cache-control", "no-cache");
+    let browser = tokio::spawn(browser.timeout(2 * crate::PATIENCE).send());
+    for _ in 0..2 {
+        assert_eq!(reqwest::get(&feed).await.unwrap().status(), 503);
+    }
+
+    (0..4).for_each(|id| net.launch(Server::Validator(id)));
+    assert_eq!(browser.await.unwrap().unwrap().status(), 200);
+}

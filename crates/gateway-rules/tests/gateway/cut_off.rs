@@ -180,3 +180,23 @@ fn a_gateway_that_needs_a_vote_which_never_comes_soon_pays_through_its_sibling()
     let took = world.now - began;
     assert!(took < 12_000, "it sat out two rounds: {took} ms");
 }
+
+/// What is left of Z1705.
+#[test]
+#[should_panic(expected = "it was passed to a dead home")]
+fn an_idle_sibling_that_lacks_the_same_link_is_no_home() {
+    let settings = Settings {
+        siblings: 1,
+        ..Settings::default()
+    };
+    let mut world = World::with_settings(4, 20, settings);
+    world.cast(0..1, Role::Selective);
+    set_links(&mut world, 0..2, 3..4, false);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
+    world.run(10_000);
+    assert_eq!(
+        world.gateways[1].load().0,
+        0,
+        "it was passed to a dead home"
+    );
+}
