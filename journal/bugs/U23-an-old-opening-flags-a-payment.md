@@ -1,6 +1,6 @@
 # U23: An old opening has a payment flagged as blocked
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Partly fixed.**
 
 ## How it showed
 
@@ -12,12 +12,15 @@ A hint counts if the payment ends above the opening's base, even if that opening
 
 ## The fix
 
-There is none, and none was built. [A peer that has dropped a rival opening](../incidents/attacking-lanes.md) really does refuse for such a one. A holder that ignored the hint would keep its readers waiting for ever.
+Such a hint counts only once the payment has been tried four times in vain.
+
+**What is left.** After an outage, a liar's hint still counts. A holder cannot tell that from [a peer that has dropped a rival opening](../incidents/attacking-lanes.md), which really does refuse for such a one.
+Take a holder whose tries have failed, one silent validator, and one that sends the hint. If the silent one is dark and the other honest, the payment can never settle, though it may be certified, so a read must end and be flagged. If the silent one is slow and the other lies, the holder has had the same messages.
 
 ## What it cost
 
-Nothing.
+Where such a peer does refuse, the first read waits for those tries, which take about 2 s.
 
 ## Tests
 
-`an_opening_that_was_spent_past_blocks_no_payment` in `sim/tests/traps/lanes/liars.rs` is expected to fail.
+In `sim/tests/traps/lanes/liars.rs`, `an_opening_that_was_spent_past_blocks_no_payment` passes. Its twin after an outage is expected to fail.

@@ -13,7 +13,11 @@
 //! since no single transfer shows what a peer's locks add up to. It pays only its owner, so it flags nobody else's reads.
 
 use super::{Contest, Replica};
-use crate::{disk::DiskPressure, event::Event, tuning::finish::PROBE_AFTER};
+use crate::{
+    disk::DiskPressure,
+    event::Event,
+    tuning::finish::{PROBE_AFTER, TRIES_BEFORE_BACKOFF},
+};
 use lantern_protocol::{
     Blocked, Equivocation, Lane, MAX_BATCH, SignedBatch, SignedTransfer, Transfer,
     wire::VoteRefusal,
@@ -188,12 +192,20 @@ impl Replica {
         let is_news = self.safety.protocol() >= lantern_protocol::Protocol::THAWS
             && lock.is_some_and(|lock| lock.candidates().any(|one| one.transfer == *payment))
             && !self.indexes.contests.blocked.contains_key(&payment.lane())
+            && self.may_be_refused_for(&hint)
             && self.safety.is_blocked(&hint);
         if is_news {
             self.indexes.contests.blocked.insert(payment.lane(), hint);
             self.count(Event::Blocked);
         }
         is_news
+    }
+
+    /// An opening that the row has spent past binds only a peer that dropped a rival of it in a recovery. So it counts only
+    /// once the payment has long been tried in vain. Such a peer gives its hint again at each try.
+    fn may_be_refused_for(&self, hint: &Blocked) -> bool {
+        self.safety.can_open(&hint.opening.transfer)
+            || self.overdue.tries(&hint.transfer.transfer.lane()) > TRIES_BEFORE_BACKOFF
     }
 
     /// Each run of `signed` that met a lock on another transfer shows a contest. Returns the findings that were news, and

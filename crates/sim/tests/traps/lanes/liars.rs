@@ -168,14 +168,29 @@ fn among_thirty_one_a_withheld_receipt_outlasts_two_thaws_beside_mixed_liars() {
 
 /// Bug U23.
 #[test]
-#[should_panic(expected = "it counts as blocked")]
 fn an_opening_that_was_spent_past_blocks_no_payment() {
+    show_an_old_opening(0);
+}
+
+/// What is left of U23.
+#[test]
+#[should_panic(expected = "it counts as blocked")]
+fn an_opening_that_was_spent_past_blocks_no_payment_after_an_outage() {
+    show_an_old_opening(20_000);
+}
+
+fn show_an_old_opening(outage: u64) {
     let mut cluster = silent();
     let founding = cluster.founding.clone();
     let opening = founding.opening(ALICE, 1, 35);
     cluster.pay(founding.transfer(ALICE, 0, SHOP, 100), HONEST);
     let transfer = founding.transfer(ALICE, 1, SHOP, 10);
     assert_eq!(refusal(&mut cluster, 0, transfer), None);
+    if outage > 0 {
+        scatter(&mut cluster);
+        cluster.run(outage);
+        cluster.heal();
+    }
 
     cluster.tell(
         LIAR,
