@@ -12,14 +12,14 @@ A model found it, as a tester of the gateway's fixes. An owner got a receipt for
 
 ## The fix
 
-A read or a lookup that meets an opening against which nothing is known brings its next try forward, to a second after its last.
+A read or a lookup that meets an opening against which nothing is known brings its next try forward, to a second after its last. If that was over 4 s ago, it waits up to 2 s for the new one.
 
-**What is left.** That read does not wait for the try: it sets its flag `undecided`, and the lookup says `not_found`. So do all while the voter lags. To keep the first try open would stop an account's reads for good if its opening can never settle. A fresh wait for each read was not built either: if the other validators refuse to lock an opening, it is tried only when its holder collects, which in a large committee is rarer than a read may last.
+**What is left.** While the voter still lags, beside `f` dark validators, reads set their flag `undecided`, and a lookup says `not_found`. To wait for as long would stop an account's reads for good if its opening can never settle. Its holder is not told why it was refused.
 
 ## What it cost
 
-An opening that is stuck is tried once a second while someone asks about it, within the cap for frozen accounts, which it shares with their first tries.
+An opening that is stuck is tried once a second while someone asks about it, within the cap for frozen accounts. Its account's first read or lookup after a pause takes 2 s.
 
 ## Tests
 
-In `sim/tests/traps/lanes/outages.rs`, `a_read_or_a_lookup_ends_the_backoff_of_an_opening` passes, and `the_first_read_after_a_voter_has_caught_up…` is expected to fail.
+`sim/tests/traps/lanes/outages.rs`, in which `a_certified_openings_receipt_is_not_denied_while_a_voter_lags` is expected to fail.

@@ -132,8 +132,8 @@ pub(super) fn on_receipt(
 ) -> Result<(), RequestError> {
     let safety = replica.safety();
     if slot.sequence >= safety.ledger().next(&slot.lane()) {
-        replica.retry_opening(slot.lane());
-        return Err(match may_be_certified(replica, slot) {
+        let is_retried = replica.retry_opening(slot.lane());
+        return Err(match is_retried || may_be_certified(replica, slot) {
             true => RequestError::Busy,
             false => RequestError::Unsettled,
         });

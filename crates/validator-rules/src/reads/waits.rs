@@ -227,7 +227,9 @@ impl Waits {
                         left += 1;
                         continue;
                     }
-                    replica.retry_opening(slot.lane());
+                    if replica.retry_opening(slot.lane()) {
+                        return None;
+                    }
                     wait.skipped_through = self.last;
                 } else if may_be_certified(replica, &slot.lane()) {
                     return None;

@@ -122,12 +122,11 @@ impl Replica {
     }
 
     /// Someone asks about `lane`. If nothing is known against its opening, that is tried again, since whoever refused it may
-    /// only have lagged.
-    pub fn retry_opening(&mut self, lane: Lane) {
-        if self.may_open(&lane) && self.findings(&lane).next().is_none() {
-            self.overdue
-                .bring_forward(lane, PROBE_AFTER + self.queue_delay);
-        }
+    /// only have lagged. Returns whether the asker should wait for that try.
+    pub fn retry_opening(&mut self, lane: Lane) -> bool {
+        self.may_open(&lane)
+            && self.findings(&lane).next().is_none()
+            && (self.overdue).bring_forward(lane, self.now.steady, PROBE_AFTER + self.queue_delay)
     }
 
     /// The proof that `sender` equivocated, if that slot has not settled.

@@ -67,6 +67,8 @@ struct Account {
     due: Option<Instant>,
     tries: u32,
     tried_at: Option<Instant>,
+    /// When a reader last ended a long backoff of its opening.
+    woken_at: Option<Instant>,
     /// Until when its next try was put off for one that was under way, if it was.
     put_off: Option<Instant>,
     /// The first sequence of its last try that ought to have settled something, and how many such tries began with that one.
@@ -137,6 +139,7 @@ impl Overdue {
             due: Some(now),
             tries: 0,
             tried_at: None,
+            woken_at: None,
             put_off: None,
             stuck_at: (0, 0),
         };
@@ -319,12 +322,28 @@ impl Overdue {
     }
 
     /// Brings the account's next try forward to `least_wait` after its last. It keeps its line.
-    pub(super) fn bring_forward(&mut self, sender: Lane, least_wait: Duration) {
-        if let Some(account) = self.accounts.get(&sender)
-            && let Some(due) = account.due
-        {
-            self.reschedule(sender, account.line, due.min(account.soonest(least_wait)));
+    ///
+    /// Returns whether that try is worth waiting for, since the last was long ago. That is true for at most half of the time,
+    /// so no wait is long.
+    pub(super) fn bring_forward(
+        &mut self,
+        sender: Lane,
+        now: Instant,
+        least_wait: Duration,
+    ) -> bool {
+        let Some(account) = self.accounts.get_mut(&sender) else {
+            return false;
+        };
+        let latest = account.tried_at.max(account.woken_at);
+        if latest.is_some_and(|at| now >= at + least_wait * 4) {
+            account.woken_at = Some(now);
         }
+        let is_awaited = account.woken_at.is_some_and(|at| now < at + least_wait * 2);
+        let (line, soonest) = (account.line, account.soonest(least_wait));
+        if let Some(due) = account.due {
+            self.reschedule(sender, line, due.min(soonest));
+        }
+        is_awaited
     }
 
     /// Ends the backoff of all that is due `by` a time and ought to settle. Each is due `least_wait` after its last try.

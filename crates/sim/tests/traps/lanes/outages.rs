@@ -63,7 +63,7 @@ impl Machine for CannotDial {
 }
 
 /// The shop's opening is certified and withheld. For 70 s validator 2 refuses it, since it lacks the payment that funds it.
-fn certify_past_a_laggard() -> (Cluster, SignedTransfer) {
+fn certify_past_a_laggard(catches_up: bool) -> (Cluster, SignedTransfer) {
     let mut cluster = silent();
     let until = cluster.time(2).steady + 75_000;
     cluster.wrap(2, |inner| Box::new(CannotDial(inner, until)));
@@ -76,8 +76,10 @@ fn certify_past_a_laggard() -> (Cluster, SignedTransfer) {
     pocket(&mut cluster, &[opening], &[0, 1]);
     cluster.run(70_000);
     assert_eq!(cluster.account(2, SHOP).balance, RESERVE);
-    cluster.run(5_000);
-    cluster.deliver(2, funded).unwrap();
+    if catches_up {
+        cluster.run(5_000);
+        cluster.deliver(2, funded).unwrap();
+    }
     (cluster, opening)
 }
 
@@ -85,7 +87,7 @@ fn certify_past_a_laggard() -> (Cluster, SignedTransfer) {
 #[test]
 fn a_read_or_a_lookup_ends_the_backoff_of_an_opening() {
     for is_read in [true, false] {
-        let (mut cluster, opening) = certify_past_a_laggard();
+        let (mut cluster, opening) = certify_past_a_laggard(true);
         if is_read {
             cluster.read(SHOP, HONEST);
         } else {
@@ -95,10 +97,37 @@ fn a_read_or_a_lookup_ends_the_backoff_of_an_opening() {
     }
 }
 
+#[test]
+fn the_first_read_after_a_voter_has_caught_up_counts_a_certified_opening() {
+    let (mut cluster, _) = certify_past_a_laggard(true);
+    assert!(!read(&mut cluster, SHOP).1, "the read passed over it");
+}
+
+fn is_denied(cluster: &mut Cluster, opening: SignedTransfer) -> bool {
+    let answer = cluster.ask(0, Request::Receipt(opening.transfer.slot()));
+    answer
+        == Some(Reply::Rejected(
+            lantern_protocol::wire::RequestError::Unsettled,
+        ))
+}
+
+#[test]
+fn nor_is_its_receipt_denied() {
+    let (mut cluster, opening) = certify_past_a_laggard(true);
+    for _ in 0..30 {
+        assert!(!is_denied(&mut cluster, opening));
+        cluster.run(100);
+    }
+    assert_eq!(rows(&cluster, 0).len(), 5);
+}
+
 /// What is left of Z1701.
 #[test]
-#[should_panic(expected = "the read passed over it")]
-fn the_first_read_after_a_voter_has_caught_up_counts_a_certified_opening() {
-    let (mut cluster, _) = certify_past_a_laggard();
-    assert!(!read(&mut cluster, SHOP).1, "the read passed over it");
+#[should_panic(expected = "its receipt is denied")]
+fn a_certified_openings_receipt_is_not_denied_while_a_voter_lags() {
+    let (mut cluster, opening) = certify_past_a_laggard(false);
+    for _ in 0..2 {
+        assert!(!is_denied(&mut cluster, opening), "its receipt is denied");
+        cluster.run(3_000);
+    }
 }
