@@ -131,3 +131,26 @@ describe("a payment on its way is not called missing (Z800)", { concurrency: tru
     assert.equal(lack, 0n);
   });
 });
+
+// Bug W32.
+describe("a subscriber whose witness has no place", { concurrency: true }, () => {
+  for (const isHidden of [true, false])
+    test(`is ${isHidden ? "told of a gap if its lead hides a payment" : "told of none otherwise"}`, async (t) => {
+      const ledger = new Ledger();
+      ledger.submit(
+        signTransfer(network, alice, { ...order(5), amount: "5", sender: alice.address, sequence: 0 }),
+      );
+      const reads = t.mock.method(ledger, "read");
+      const lead = await gateway(t, ledger, (it) => (it.bundles && isHidden ? { ...it, bundles: [] } : it));
+      const full = await serve(t, async (_, response) =>
+        response.writeHead(429, { "retry-after": "5" }).end(),
+      );
+      const feed = new Client(network, [lead, full]).subscribe(carol.address, {
+        cursor: "oldest",
+        signal: AbortSignal.timeout(60_000),
+      });
+      for await (const { gap } of feed)
+        if (gap || (!isHidden && reads.mock.callCount() > 0)) return assert.equal(gap, isHidden);
+      assert.fail("it relies on its lead");
+    });
+});

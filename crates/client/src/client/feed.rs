@@ -27,7 +27,7 @@ pub struct Paid {
     pub bundles: Vec<Verified<Bundle>>,
     /// Where to resume, once the receipts are stored.
     pub cursor: String,
-    /// Whether a missed payment cannot be ruled out: a gateway says that some are no longer kept, and it could not be
+    /// Whether a missed payment cannot be ruled out: a gateway says that some are no longer kept, or is too full to check on another, and it could not be
     /// proved that the subscriber [holds](crate::Payments::holding) them all. By itself this does not say that any was missed.
     pub gap: bool,
     /// With a gap: a quorum read proves that the subscriber lacks payments of at least this much. It is zero if no loss is

@@ -132,13 +132,15 @@ async fn a_gap_is_first_checked_from_the_oldest_cursor_as_from_none() {
 
 /// Bug W32.
 #[tokio::test]
-#[should_panic(expected = "it relies on its lead")]
 async fn a_subscriber_whose_witness_has_no_place_is_told_of_a_gap() {
     let hiding = Router::new().fallback(async || {
         let hello = stream::iter([Ok::<_, Infallible>(": hello\n\n")]);
         Body::from_stream(hello.chain(stream::pending()))
     });
-    let full = Router::new().fallback(async || axum::http::StatusCode::TOO_MANY_REQUESTS);
+    let full = Router::new().fallback(async || {
+        let problem = r#"{"code": "overloaded", "status": 429, "title": "", "detail": "", "next": "", "retry": true}"#;
+        (axum::http::StatusCode::TOO_MANY_REQUESTS, problem)
+    });
     let mut urls = Vec::new();
     for router in [hiding, full] {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -148,5 +150,5 @@ async fn a_subscriber_whose_witness_has_no_place_is_told_of_a_gap() {
     let client = Client::new(Fake::new().network, &urls).unwrap();
     let mut payments = client.payments(key(8).address(), None);
     let gap = async { while !payments.next().await.gap {} };
-    (tokio::time::timeout(Duration::from_secs(15), gap).await).expect("it relies on its lead");
+    (tokio::time::timeout(Duration::from_secs(60), gap).await).expect("it relies on its lead");
 }
