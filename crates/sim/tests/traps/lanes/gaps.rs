@@ -27,8 +27,8 @@ fn a_list_allows_for_a_blocked_payment_that_took_the_place_of_a_settled_one() {
     cluster.isolate(1);
     cluster.isolate(2);
 
-    let opening = founding.opening(ALICE, 1, RESERVE.into());
     for (sequence, wallet) in [(0, BOB), (1, SHOP)] {
+        let opening = founding.opening(ALICE, 1, (RESERVE + 30 * sequence).into());
         let transfer = founding.transfer(ALICE, sequence, wallet, 30);
         let withheld = pocket(&mut cluster, &[transfer], &[0, 1]);
         let hint = Blocked { transfer, opening };
