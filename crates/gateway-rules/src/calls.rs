@@ -59,6 +59,20 @@ impl<T> Calls<T> {
         call
     }
 
+    /// Takes out the calls that have waited too long.
+    pub fn take_old(&mut self, is_old: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut old = Vec::new();
+        for client in std::mem::take(&mut self.turns) {
+            self.change(client, |line| {
+                old.extend(line.drain(..line.partition_point(&is_old)))
+            });
+            if self.lines.contains_key(&client) {
+                self.turns.push_back(client);
+            }
+        }
+        old
+    }
+
     /// Changes one client's line, and keeps the lengths true.
     fn change<R>(&mut self, client: Client, change: impl FnOnce(&mut VecDeque<T>) -> R) -> R {
         let line = self.lines.entry(client).or_default();

@@ -44,11 +44,11 @@ pub enum Asker {
 }
 
 impl Asker {
-    /// Tells it that there is no room to look.
-    pub fn turn_away(self, context: &mut Context, slot: Slot) {
+    /// Tells it that there is no room or no time to look.
+    pub fn turn_away(self, context: &mut Context, slot: Slot, code: Code) {
         match self {
             Self::Pool { .. } => {}
-            Self::Caller(ticket) => context.answer(ticket, Err(Code::Overloaded.into())),
+            Self::Caller(ticket) => context.answer(ticket, Err(code.into())),
             Self::Unpooled(ticket, ..) => context.unconfirm(ticket, slot, &Code::Pending.into()),
         }
     }
@@ -97,7 +97,8 @@ pub struct EndedLookup {
 
 pub struct Lookups {
     /// Clients' calls wait here, so that a flood of them cannot hold up the lookups that payments need.
-    calls: Calls<(Asker, Slot)>,
+    calls: Calls<(Asker, Slot, Instant)>,
+    next_sweep: Instant,
     /// How many calls have gone on from there, and are not yet answered.
     callers: usize,
     wanted: BTreeMap<Slot, WantedSlot>,
@@ -113,6 +114,7 @@ impl Lookups {
     pub fn new() -> Self {
         Self {
             calls: Calls::new(MAX_BATCH),
+            next_sweep: Instant::ZERO,
             callers: 0,
             wanted: BTreeMap::new(),
             called: VecDeque::new(),
@@ -142,21 +144,32 @@ impl Lookups {
 
     /// A client wants the receipt for `slot`.
     pub fn call(&mut self, context: &mut Context, client: Client, asker: Asker, slot: Slot) {
-        if let Some((pushed_out, slot)) = self.calls.push(client, (asker, slot)) {
-            pushed_out.turn_away(context, slot);
+        if let Some((pushed_out, slot, _)) = self.calls.push(client, (asker, slot, context.now)) {
+            pushed_out.turn_away(context, slot, Code::Overloaded);
         }
     }
 
     fn take_calls(&mut self, context: &mut Context) {
+        let now = context.now;
+        if now >= self.next_sweep {
+            self.next_sweep = now + PROMPT;
+            for (asker, slot, _) in self
+                .calls
+                .take_old(|&(.., came)| now >= came + tuning::LONGEST_QUEUEING)
+            {
+                asker.turn_away(context, slot, Code::Unavailable);
+            }
+        }
+
         while self.callers < tuning::MAX_OPEN
-            && let Some((asker, slot)) = self.calls.pop()
+            && let Some((asker, slot, _)) = self.calls.pop()
         {
             let wanted = self.wanted.entry(slot).or_default();
             if wanted.askers.contains(&asker) {
                 continue;
             }
             if wanted.askers.len() >= tuning::MAX_ASKERS {
-                asker.turn_away(context, slot);
+                asker.turn_away(context, slot, Code::Overloaded);
                 continue;
             }
 

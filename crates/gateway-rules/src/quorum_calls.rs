@@ -585,16 +585,13 @@ impl QuorumCall {
         (prompt.iter()).any(|peer| !self.replies.contains_key(peer) && has_time(peer))
     }
 
-    /// Whether a request for account information can be answered.
+    /// Whether a request for account information can be answered. Fewer than a quorum may all be behind.
     fn has_seen_enough(&self, context: &Context) -> bool {
-        let enough = tuning::ACCOUNT_INFO_REPLIES_NEEDED.min(context.network.quorum());
-        let least = if self.repeats == 0 { enough } else { 1 };
-        self.replies.len() >= least && !self.awaits_a_holder(context)
+        self.replies.len() >= context.network.quorum() && !self.awaits_a_holder(context)
     }
 
     /// The answer, if there are enough replies. After a retry it stops waiting for a better one:
-    /// account information makes do with one reply, and a delivery with a quorum that has parked
-    /// it.
+    /// a delivery makes do with a quorum that has parked it.
     fn conclude(&self, context: &Context) -> Option<Response> {
         let quorum = context.network.quorum();
         let has_retried = self.repeats > 0;

@@ -281,7 +281,7 @@ impl Submit {
             .charge(context.now, by.owner.client, cost::RECEIPT);
         match charged {
             Ok(()) => self.lookups.call(context, by.owner.client, asker, slot),
-            Err(_) => asker.turn_away(context, slot),
+            Err(_) => asker.turn_away(context, slot, Code::Overloaded),
         }
     }
 

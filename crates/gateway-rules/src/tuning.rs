@@ -508,6 +508,9 @@ pub mod lookups {
     /// Validators get two round trips to answer, and this to read the batch from their disks.
     pub const DISK_TIME: Duration = Duration(100);
 
+    /// How long a client's call may wait for its turn. In an outage each lookup takes its whole time, so a queue would take minutes.
+    pub const LONGEST_QUEUEING: Duration = Duration(10_000);
+
     /// A transfer that is sent again waits this long for an archive, since its sender must have an outcome in bounded time (P5).
     pub const TRANSFERS_PATIENCE: Duration = Duration(10_000);
 }

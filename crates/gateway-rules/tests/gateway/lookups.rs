@@ -1,4 +1,4 @@
-//! Z1003. A receipt is not called expired while the validator that may keep it is slow, or briefly away.
+//! Z1003 and its kin. A lookup ends in time, and says no more than the validators that answered can show.
 
 use crate::{backlog::set_links, scripted::Role, world::World};
 use lantern_gateway_rules::{Call, Effect, Input};
@@ -114,4 +114,37 @@ fn denials_from_before_a_receipt_do_not_answer_a_lookup_that_follows_it() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(found), [(1, false), (2, true)]);
+}
+
+/// Bug Z1804.
+#[test]
+fn an_account_is_not_shown_on_the_word_of_fewer_than_a_quorum() {
+    let mut world = World::new(4, 20);
+    let look = || Call::AccountInfo(crate::world::wallet(1).address());
+    world.cast(0..1, Role::Dark);
+    assert!(world.call(look()).is_ok());
+    world.cast(0..2, Role::Dark);
+    assert_eq!(world.call(look()), Err(Code::Unavailable.into()));
+}
+
+/// Bug Z1806.
+#[test]
+fn in_an_outage_many_lookups_all_end_in_time() {
+    let (mut world, paid) = archived();
+    world.cast(0..4, Role::Dark);
+    for ticket in 0..1_500 {
+        let call = Call::Receipt(paid.transfer.lane().slot(ticket));
+        world.input(
+            0,
+            Input::Call {
+                client: 1,
+                ticket,
+                call,
+            },
+        );
+        world.run(1);
+    }
+    world.run(16_000);
+    let is_answer = |effect: &&Effect| matches!(effect, Effect::Answered { result: Err(failure), .. } if failure.code == Code::Unavailable);
+    assert_eq!(world.effects.iter().filter(is_answer).count(), 1_500);
 }
