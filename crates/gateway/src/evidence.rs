@@ -7,7 +7,11 @@ use std::{
     fs::{self, File},
     io::{self, Write as _},
     path::{Path, PathBuf},
+    time::Duration,
 };
+use tokio::sync::watch;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Shows the proofs that are in `folder`, and returns the task that adds new ones to it.
 pub fn keep(
@@ -25,19 +29,27 @@ pub fn keep(
         }
     }
 
-    let mut caught = engine.caught();
-    Ok(async move {
-        while caught.changed().await.is_ok() {
-            let proofs = caught.borrow_and_update().clone();
-            let folder = folder.clone();
-            let saved = tokio::task::spawn_blocking(move || {
-                proofs.iter().try_for_each(|proof| save(&folder, proof))
-            });
-            if let Ok(Err(error)) = saved.await {
-                tracing::error!(%error, "cannot store the proof of a double vote");
-            }
+    Ok(save_all(folder, engine.caught()))
+}
+
+/// Saves each proof as it comes. A liar is caught only once, so a failure is tried again.
+async fn save_all(folder: PathBuf, mut caught: watch::Receiver<Vec<DoubleVote>>) {
+    let mut has_failed = false;
+    while has_failed || caught.changed().await.is_ok() {
+        let proofs = caught.borrow_and_update().clone();
+        let folder = folder.clone();
+        let saved = tokio::task::spawn_blocking(move || {
+            proofs.iter().try_for_each(|proof| save(&folder, proof))
+        });
+        let Ok(Err(error)) = saved.await else {
+            has_failed = false;
+            continue;
+        };
+        if !std::mem::replace(&mut has_failed, true) {
+            tracing::error!(%error, "cannot store the proof of a double vote; trying again");
         }
-    })
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
 }
 
 /// Makes way for a sound proof. Payments need none, so nothing here stops the gateway.
@@ -66,4 +78,47 @@ fn save(folder: &Path, proof: &DoubleVote) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(draft, path)?;
     File::open(folder)?.sync_all()
+}
+
+/// Bug Z1805.
+#[cfg(test)]
+#[tokio::test]
+async fn a_proof_that_cannot_be_saved_at_first_is_saved_later() {
+    use lantern_protocol::{InclusionBuilder, SecretKey, SignedBatch, Support, Transfer, Vote};
+    let (network, key) = (
+        crate::engine::test_network(),
+        SecretKey::from_seed(&[0; 32]),
+    );
+    let [first, second] = [1, 2].map(|amount| {
+        let transfer = Transfer {
+            sender: key.address(),
+            sequence: 0,
+            recipient: key.address(),
+            amount,
+            reference: <_>::default(),
+        };
+        let batch = SignedBatch::new(1, vec![transfer.sign(&network, &key)])
+            .unwrap()
+            .batch;
+        Support {
+            inclusion: InclusionBuilder::new(&batch).inclusion(0),
+            header: batch.header(),
+            vote: Vote::new(&network, 0, &key, &batch.header(), Vec::new()),
+        }
+    });
+
+    let parent = tempfile::tempdir().unwrap();
+    let folder = parent.path().join("evidence");
+    let (catch, caught) = watch::channel(Vec::new());
+    let saving = tokio::spawn(save_all(folder.clone(), caught));
+    catch.send_replace(vec![DoubleVote {
+        voter: 0,
+        first,
+        second,
+    }]);
+    drop(catch);
+    tokio::time::sleep(RETRY_AFTER / 2).await;
+    fs::create_dir(&folder).unwrap();
+    saving.await.unwrap();
+    assert!(path(&folder, 0).exists());
 }

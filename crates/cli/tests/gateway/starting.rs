@@ -118,3 +118,16 @@ async fn a_browsers_event_source_is_kept_waiting_until_its_feed_can_begin() {
     (0..4).for_each(|id| net.launch(Server::Validator(id)));
     assert_eq!(browser.await.unwrap().unwrap().status(), 200);
 }
+
+/// Bug Z1803.
+#[tokio::test]
+async fn rosters_are_listed_only_once_a_quorum_has_had_none_to_add() {
+    let mut net = Net::start("");
+    (0..2).for_each(|id| net.kill(Server::Validator(id)));
+    reconfigure(&mut net, |_| ());
+    let list = url(&net, 0, "/v1/rosters");
+    assert_eq!(reqwest::get(&list).await.unwrap().status(), 503);
+
+    (0..2).for_each(|id| net.launch(Server::Validator(id)));
+    assert_eq!(settled(Client::new().get(&list)).await.status(), 200);
+}

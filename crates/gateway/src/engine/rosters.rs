@@ -1,13 +1,17 @@
 //! Following the chain of rosters, which says where validators have moved, and which clients ask for.
 //!
 //! Each roster proves itself, so validators are asked one at a time, in turn. A liar can only waste its own turn.
+//! At a start all are asked, since the chain may lack any number of rosters until a quorum has had none to add.
 
 use lantern_net::{Frame, Link};
 use lantern_protocol::{
     Network, ProvedRoster, Rosters,
     wire::{Request, RequestFrame},
 };
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 use tokio::sync::watch;
 
 /// The time between questions. No payment waits for the answer.
@@ -18,6 +22,10 @@ pub struct RosterFollower {
     /// The validators, in the order of their turns. It is shuffled, so liars cannot choose to come in a row.
     order: Vec<usize>,
     ask_at: Instant,
+    /// Whether a quorum has had nothing to add since the start, and who has.
+    pub has_caught_up: watch::Sender<bool>,
+    level: BTreeSet<usize>,
+    quorum: usize,
 }
 
 impl RosterFollower {
@@ -28,6 +36,9 @@ impl RosterFollower {
             rosters: watch::Sender::new(Rosters::new(network)),
             order,
             ask_at: Instant::now(),
+            has_caught_up: watch::Sender::new(false),
+            level: BTreeSet::new(),
+            quorum: network.quorum(),
         }
     }
 
@@ -40,9 +51,30 @@ impl RosterFollower {
 
         let request = Request::Rosters(self.rosters.borrow().rank());
         let can_answer = |link: &Link| link.is_up() && link.version() >= request.version();
-        if let Some(place) = self.order.iter().position(|&id| can_answer(&links[id])) {
+        if !*self.has_caught_up.borrow() {
+            self.ask_at = now + ASK_EVERY / 5;
+            let frame = Frame::new(&RequestFrame {
+                id: 0,
+                request: request.clone(),
+            });
+            for (id, link) in links.iter().enumerate() {
+                if can_answer(link) {
+                    link.send(frame.clone());
+                } else if link.is_up() {
+                    // Its build knows of no rosters.
+                    self.note_level(id);
+                }
+            }
+        } else if let Some(place) = self.order.iter().position(|&id| can_answer(&links[id])) {
             links[self.order[place]].send(Frame::new(&RequestFrame { id: 0, request }));
             self.order.rotate_left(place + 1);
+        }
+    }
+
+    /// That validator has nothing to add.
+    pub fn note_level(&mut self, validator: usize) {
+        if self.level.insert(validator) && self.level.len() == self.quorum {
+            self.has_caught_up.send_replace(true);
         }
     }
 

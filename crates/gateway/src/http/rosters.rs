@@ -36,7 +36,7 @@ pub async fn rosters(
     Extension(caller): Extension<Caller>,
     Valid(Query(After { after })): Valid<Query<After>>,
 ) -> Result<Response, Fault> {
-    let list = engine.rosters(after);
+    let list = engine.rosters(after)?;
     let length = |proved: &ProvedRoster| {
         proved.signatures.len() + TRANSFERS_PER_DESCRIPTOR * proved.roster.descriptors.len()
     };
