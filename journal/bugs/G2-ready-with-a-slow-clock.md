@@ -21,6 +21,9 @@ Nor does one that leaves a transfer stalled for 5 s, if `f + 1` have voted for t
 **No fix is possible for what is left.** A liar that votes for some payers and not for others still counts. It could vote on any probe, and for every payer until the moment that `/ready` has answered. To leave out all who might do that would be never to be ready.
 For the same reason an idle gateway cannot know who would vote.
 
+**Proof.** One honest validator of four is out of reach, and two payers come. The liar votes for the second's transfer, and refuses the first's. In one future it serves only the second, who is its accomplice. In another the first is its accomplice, and it serves everyone else.
+The gateway has had the same messages, so `/ready` is wrong in one of them. If it said 503, the liar could have a gateway that pays every honest client taken out of service.
+
 ## What it cost
 
 If the validators that a gateway needs all stall for 5 s, it is not ready until they vote again, or for 30 s after its last batch. [One older test](../replaced-tests.md#scripted-validators-clocks-are-ten-seconds-ahead-and-not-35000-years) needed truer clocks.

@@ -16,6 +16,9 @@ A stated sum makes each feed [needed](Z1000-after-a-gap-the-feed-stops.md), so i
 
 **What is left.** Such a sum still hides a true loss. The subscriber sends the same bytes as one that does hold those payments, and validators give the same answers. To tell them apart it would have to show its receipts.
 
+**Proof.** An account is paid 7, and all validators prune that. One subscriber took the receipt, and stopped before it stored its cursor. Another never saw it, and copied 7 from a read. Both resume from the same cursor with `held=7`, so both get the same events.
+The first is promised no gap. So the second gets none, unless `held` is withdrawn. The SDKs do not send it: they add up the receipts themselves.
+
 ## What it cost
 
 A subscriber that states a sum has every validator's log read from its cursor.

@@ -22,4 +22,4 @@ A stranger's answers are written in smaller pieces. That was not measured.
 
 ## Tests
 
-`the_kernel_keeps_little_for_a_stranger_that_does_not_read` in `net/tests/link.rs`. What is left has no test.
+`the_kernel_keeps_little_for_a_stranger_that_does_not_read` in `net/tests/link.rs`. `the_kernel_keeps_little_for_a_stranger_that_stops_acknowledging` is expected to fail. It reads the buffer's limit, and does not fill it.

@@ -28,6 +28,6 @@ Nothing.
 
 ## Tests
 
-By hand:
+`a_path_that_loses_over_a_quarter…` in `net/src/coding/tests.rs` shows the cause, and is expected to fail. The stall itself is shown by hand:
 
     scripts/check-promises target/debug/lantern -seed 9011 -faulty dark -acts very-lossy -lesser=false -excuse P8/undecided

@@ -32,7 +32,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | Z170 (rest) | A deposit is never announced, and no `payment.missing` is raised. | Gateways hide it, and an old payment that the opening balance holds covers its sum. |
 | U16 | An old wallet takes a dead transfer for settled. It also cannot pay while a closed lane holds money. D168 says that it still pays. | A wallet of `8cf3c353`, on an account that has thawed. |
 | K11, W31 | A false `gap`. Seed 621 of the outside check failed so on the final code, and the cause was only inferred. | A quorum lose unread stretches. |
-| G2 | `/ready` says 200 at a gateway that can pay nobody else. It breaks D81. | A liar votes only for an accomplice, and an honest validator is out of reach. |
 | U19 | An older indexer names about 2⁴⁰ holes that never existed, and an older `lantern audit` fails falsely. An old shop answers a thawed customer's receipt with 503. | Any account thaws before those are upgraded. |
 | U20 | A payment can be backdated by a minute. Two indexers can date it differently, and a past period's total can change. | The payer is its own gateway, or a transfer is certified twice. |
 | U21 | An indexer's pages and lookups give no warning while up to 15 s behind. On ClickHouse, damaged search keys beyond four million transfers are only sampled, and a part that is attached by hand can pass for older rows until the scrub. | Lag, or damage after an audit. |
@@ -47,9 +46,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | U26 | A holder who was replaced can still take all of a shared account's money. | The leaver's folder, and one old backup of another holder's (for two of three). |
 | Z660 (rest) | A holder's nonce is used again, which can give its share away. A newcomer can also learn the leaver's share from a ceremony that never ends. | A snapshot of a holder's memory is resumed. |
 | U31 | A roster that operators have revoked may still open, and a version cannot be taken back. Every validator and gateway dials whatever address a roster names. | Liars keep a bond, and show it later. |
-| U32 | `lantern join` follows redirects, and its error may quote a gateway's text. | A hostile gateway. |
-| U33 | Clients choose who they count as, and so escape the limits. | A listed proxy only passes on `X-Forwarded-For`, as nginx does by default. |
-| Z580 (rest) | A link is pushed back to TCP. | Forged datagrams, or a replay that outruns the original. |
 | U35 | The default signature verifier is marked alpha by its authors. Validators' keys are in the clear unless encrypted. The indexer and merchant service have no TLS. A stamp confirms an id to whoever guesses it. | Defaults. |
 | G4 | Strangers have a proxy's HTTP/2 connection closed. | Over 32 such connections. |
 
@@ -79,7 +75,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | U40 | The treasury halts, or one instance waits for the other. With a table, every request gets 503 while it is out of reach. | Any reboot, with the send log in files. |
 | U41 | Later payouts in a lane wait until an operator writes off. An invoice stays held until it is cancelled. | A long outage with no indexer. Or the payer signed twice. |
 | J8 (rest), U42 | Questions about frozen accounts time out. Others' transfers wait up to 30 s in an attacker's part of the queue. 3,000 connections of empty frames make payments take 450 ms. | Fresh addresses. Submitting another's transfers first. |
-| U43 | A first gateway that seems well costs each payment 5 s, two cost 15 s, and three 35 s. The brief asks for 1 s. | A hostile gateway in the list. |
 | U44 | A Rust wallet signs nothing until it is restarted. The merchant service does not start while its HSM is down, and its unit's restarts can lock the token with a wrong PIN. | An outside signer that never returns, and gives no spare. |
 | I13 (rest) | `lantern audit` can be kept waiting. | No checkpoint that is surely held can be fetched. |
 | K8, X4, X5, L4, L5, V6 (rests) | Liars can still delay a plea by four turns, cut a download short, waste a turn, or hold a fetch for 2 s. A fast clock delays a recovery by a minute. | See each page. |

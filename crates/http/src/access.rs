@@ -298,3 +298,21 @@ fn an_address_is_the_same_client_at_every_server() {
     assert_eq!(client("192.0.2.1", 1), client("192.0.2.1", 2));
     assert_ne!(client("192.0.2.1", 1), client("192.0.2.2", 1));
 }
+
+/// Bug U33.
+#[test]
+#[should_panic(expected = "it counts as two")]
+fn a_client_behind_a_proxy_that_only_passes_the_header_on_cannot_choose_who_it_is() {
+    let proxy = "10.0.0.1".parse().unwrap();
+    let access = Access {
+        proxies: vec![proxy],
+        ..Access::default()
+    };
+    let directory = Directory::new(&Limits::default(), &access);
+    let [first, second] = ["192.0.2.1", "192.0.2.2"].map(|claim| {
+        let mut headers = HeaderMap::new();
+        headers.append("x-forwarded-for", claim.parse().unwrap());
+        directory.by_address(proxy, 1, &headers).client
+    });
+    assert_eq!(first, second, "it counts as two");
+}

@@ -326,3 +326,16 @@ async fn the_kernel_keeps_little_for_a_stranger_that_does_not_read() {
     let taken: usize = std::iter::from_fn(|| socket.try_write(&[0; 1 << 14]).ok()).sum();
     assert!((1..512 << 10).contains(&taken), "it took {taken} bytes");
 }
+
+/// What is left of U34. What has been sent stays in this buffer until it is acknowledged.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "the kernel may keep")]
+async fn the_kernel_keeps_little_for_a_stranger_that_stops_acknowledging() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _stranger = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await;
+    let socket = listener.accept().await.unwrap().0;
+    lantern_net::limit_strangers_window(&socket).unwrap();
+    let room = socket2::SockRef::from(&socket).send_buffer_size().unwrap();
+    assert!(room < 512 << 10, "the kernel may keep {room} bytes");
+}

@@ -460,3 +460,11 @@ fn any_enough_shards_rebuild_a_frame_of_any_size() {
         frame.clone().parity(|| panic!("it is encoded again"));
     }
 }
+
+/// The cause of bug U37. This world's stream loses nothing, so it cannot show the stall that follows.
+#[test]
+#[should_panic(expected = "it is left to TCP")]
+fn a_path_that_loses_over_a_quarter_of_its_packets_at_random_keeps_its_parity() {
+    let mut world = World::coding(random(0.27));
+    assert!(world.run(3)[0].coder.is_coding(), "it is left to TCP");
+}

@@ -142,20 +142,10 @@ async fn or_never<T>(step: Option<impl Future<Output = T>>) -> T {
 /// Bug Z580.
 #[tokio::test]
 async fn only_a_callers_newest_datagram_moves_its_link_to_another_port() {
-    let secrets = super::Secrets::for_test();
-    let ([mut callers, _], [sealing, opening]) = (secrets.keys(true), secrets.keys(false));
     let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
     let first = crate::reserve_ports(2).unwrap();
     let (own, other) = (address(first), address(first + 1));
-    let mut courier = Courier {
-        shared: Arc::new(Shared::new(&crate::Shares::default().for_peer(), false)),
-        sealing,
-        opening,
-        local: address(0),
-        peer: own,
-        calls: None,
-        newest: 0,
-    };
+    let (mut courier, mut callers) = server(own);
 
     let mut port = None;
     let mut call = |serial, from| {
@@ -167,4 +157,36 @@ async fn only_a_callers_newest_datagram_moves_its_link_to_another_port() {
     assert_eq!([call(1, own), call(2, own)], [own; 2]);
     assert_eq!([call(1, other), call(2, other)], [own; 2], "replays");
     assert_eq!([call(4, other), call(3, own)], [other; 2]);
+}
+
+/// What is left of Z580.
+#[test]
+#[should_panic(expected = "the peer's datagrams go unread")]
+fn forged_datagrams_do_not_spend_a_peers_allowance() {
+    let (mut courier, _) = server(SocketAddr::from(([127, 0, 0, 1], 0)));
+    let share = courier.shared.share.clone();
+    for _ in 0..1_000_000 {
+        courier.receive(&mut [0; HEADER + TAG]);
+        assert!(
+            share.barred_until(Instant::now()).is_none(),
+            "the peer's datagrams go unread"
+        );
+    }
+}
+
+/// A server's courier, and its caller's keys.
+#[cfg(test)]
+fn server(peer: SocketAddr) -> (Courier, Keys) {
+    let secrets = super::Secrets::for_test();
+    let ([callers, _], [sealing, opening]) = (secrets.keys(true), secrets.keys(false));
+    let courier = Courier {
+        shared: Arc::new(Shared::new(&crate::Shares::default().for_peer(), false)),
+        sealing,
+        opening,
+        local: SocketAddr::new(peer.ip(), 0),
+        peer,
+        calls: None,
+        newest: 0,
+    };
+    (courier, callers)
 }
