@@ -82,6 +82,8 @@ pub struct Runs {
     pub to_look_up: Vec<(Client, Slot)>,
     /// The same, for senders that [wait](wariness) until a quorum has denied the receipt.
     pub to_clear: Vec<(Client, Slot)>,
+    /// Whether any of those was held back before.
+    pub is_stalled: bool,
 }
 
 pub struct Pool {
@@ -585,7 +587,7 @@ impl Pool {
                 && sender.is_unchecked()
                 && (sender.is_held_back || runs.to_clear.len() < limits.lookups)
             {
-                sender.is_held_back = true;
+                runs.is_stalled |= std::mem::replace(&mut sender.is_held_back, true);
                 runs.to_clear.push((
                     sender.owner.client,
                     sender.transfers[0].signed.transfer.slot(),

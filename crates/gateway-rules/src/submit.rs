@@ -300,12 +300,17 @@ impl Submit {
             repeats,
             to_look_up,
             to_clear,
+            is_stalled,
         } = self.pool.next_batch(context, id, limits);
         for (client, slot) in to_look_up {
             self.lookups.ask(client, slot, false, &[]);
         }
         for (client, slot) in to_clear {
             self.lookups.ask(client, slot, true, &[]);
+        }
+        if is_stalled {
+            // Validators may need a relay to join, or to finish, and no batch of ours would show that.
+            relay::offer(context, context.peers.up().collect());
         }
         if transfers.is_empty() {
             return;
