@@ -12,7 +12,7 @@ After a retry, an account's view made do with one reply.
 
 ## The fix
 
-It needs a quorum's.
+A quorum must have answered, if only to say that they are busy with long answers. To need a quorum's whole replies let a crowd keep a frozen account's wallet from its locks. So under such a crowd the view can still rest on one validator, as its `verified: false` allows.
 
 ## What it cost
 

@@ -585,13 +585,27 @@ impl QuorumCall {
         (prompt.iter()).any(|peer| !self.replies.contains_key(peer) && has_time(peer))
     }
 
-    /// Whether a request for account information can be answered. Fewer than a quorum may all be behind.
+    /// Whether a request for account information can be answered. Fewer than a quorum may all be behind. But one that
+    /// is busy with long answers counts, or a crowd could keep a frozen account's wallet from its locks.
     fn has_seen_enough(&self, context: &Context) -> bool {
-        self.replies.len() >= context.network.quorum() && !self.awaits_a_holder(context)
+        let network = &context.network;
+        let enough = tuning::ACCOUNT_INFO_REPLIES_NEEDED.min(network.quorum());
+        let least = if self.repeats == 0 { enough } else { 1 };
+        let is_there = |peer: &_| {
+            self.replies.contains_key(peer)
+                || self.busy.contains(peer)
+                || self
+                    .turn
+                    .as_ref()
+                    .is_some_and(|(_, busy)| busy.contains(peer))
+        };
+        self.replies.len() >= least
+            && network.validators().filter(is_there).count() >= network.quorum()
+            && !self.awaits_a_holder(context)
     }
 
     /// The answer, if there are enough replies. After a retry it stops waiting for a better one:
-    /// a delivery makes do with a quorum that has parked it.
+    /// account information makes do with one reply, and a delivery with a quorum that has parked it.
     fn conclude(&self, context: &Context) -> Option<Response> {
         let quorum = context.network.quorum();
         let has_retried = self.repeats > 0;
