@@ -27,7 +27,7 @@ One question a second, whose answer is up to 22 KB among 100 validators. A twin 
 In a second history there is no twin, L is honest, B is dark, and the rival is an honest payment. A sees the same in both, and C too if A′ is taken to be A after a lost disk. The sender reaches a quorum, so A must vote. Nor can A′ refuse: it sees what it would if A had died with its disk.
 This rests on two promises: that a sender who reaches a quorum is paid even if the validators do not reach each other, and that a lost disk recovers with no operator.
 
-**These are not proved to be needed.** The first process votes until it next asks a peer that knows, and the twin's recovery may miss those votes. A store from a second `lantern init` signs no tenure. Only a position that the other has signed exposes it.
+**These are not proved to be needed.** The first process votes until it next asks a peer that knows, and the twin's recovery may miss those votes. A store from a second `lantern init` signs no tenure, nor does a trusted copy that is restarted before it has reached its peers. Only a position that the other has signed exposes it.
 
 ## A check of that argument
 

@@ -405,6 +405,8 @@ impl Rejoin {
             || replica.safety().may_fence_in_doubt();
         if wants_fence && let Some(time) = time_to_fence_by(replica) {
             replica.take_fence(time);
+            // It could be stale by the next tick.
+            replica.own_tenure();
             self.begin_again(replica, net, self.spell);
             return;
         }

@@ -317,17 +317,21 @@ fn beside_a_waiting_standby() -> (Cluster, Party) {
     (cluster, standby)
 }
 
-/// Bug Z1715. They start in the same millisecond, and hear the same.
+/// Bug Z1715. A standby's fence is still ahead of their clocks, so both count on from that.
 #[test]
 fn two_trusted_copies_do_not_both_go_on_to_vote() {
     for follows_a_standby in [true, false] {
         let mut cluster = honest_cluster();
         if follows_a_standby {
-            let standby;
-            (cluster, standby) = beside_a_waiting_standby();
+            let standby = empty_twin(&mut cluster);
+            cluster.crash(0);
+            cluster.start(standby);
+            cluster.run(500);
             cluster.crash(standby);
         }
         let copies = [0, cluster.add_twin(0)];
+        cluster.crash(0);
+        cluster.roll_back_in_silence(copies[1], cluster.disk(0).clone());
         copies.into_iter().for_each(|it| cluster.vouch_for_disk(it));
         cluster.run(30_000);
         let voters = copies.into_iter().filter(|&it| cluster.is_voting(it));
@@ -400,6 +404,18 @@ fn a_standby_that_was_cut_off_recovers_what_was_signed_meanwhile() {
     cluster.heal();
     joins(&mut cluster, standby);
     assert!(!vote(&mut cluster, 1), "a forgotten vote can still count");
+}
+
+#[test]
+fn a_fence_that_passes_within_a_tick_ends_a_recovery_all_the_same() {
+    let parameters = Parameters {
+        skew_ms: 8,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[100; 4], parameters));
+    cluster.wipe(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
 }
 
 /// Bug Z1719. They cannot end their recoveries until the dark one is back.
