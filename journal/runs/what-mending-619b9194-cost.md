@@ -42,3 +42,23 @@ The method is the same. Every run paid each of its 20,000 invoices or withdrawal
 | Processor seconds for both, and for the bench above | 362, 362, 364 | 354, 370, 365 |
 
 Nothing is measurably slower. The books were in SQLite, and the validators had no anchors.
+
+## Anchors and outages, at `06b4fccd`
+
+The method is the same. The first two rows are the bench above with `--anchor`, on a PostgreSQL on that machine. Our command cut off its summary, so each figure is the median of seconds 2 to 7.
+The others are `lantern-lab scenario` on the unchanged files.
+
+| | `619b9194` | `06b4fccd` |
+|---|---|---|
+| With anchors: p50, ms | 62, 67, 65 | 67, 70, 66 |
+| With anchors: p99, ms | 104, 105, 102 | 136, 115, 107 |
+| `freeze`: load, of capacity | 1.00, 0.96, 0.94 | 0.89, 0.96, 0.90 |
+| `freeze`: the slowest payment, s (limit 16) | 21.9, 19.8, 17.8 | 20.5, 22.8, 19.0 |
+| `freeze`: drain, of capacity (limit 0.9) | 1.01, 0.95, 0.98 | 0.89, 0.99, 0.91 |
+| `partition`: load, of capacity | 1.00, 1.38, 1.00 | 1.00, 1.02, 1.02 |
+| `partition`: the slowest payment, s (limit 16) | 19.9, 23.0, 21.7 | 23.7, 20.0, 21.3 |
+| `partition`: drain, of capacity (limit 0.9) | 0.86, 1.06, 0.78 | 0.75, 0.88, 0.81 |
+
+With anchors the p99 may have risen by a tenth. The worst run's machine was also short of its host's processors.
+
+**`freeze`, `partition` and `split` failed in every run of both builds.** The first two hold only up to a load of 0.7, so this machine is too slow for them. In every `split`, some payment was never confirmed, which is [Z701](../bugs/Z701-unconfirmed-after-overload.md)'s symptom. We did not keep those records.
