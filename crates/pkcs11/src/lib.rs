@@ -15,7 +15,8 @@ use lantern_client::{OutsideSigner, SignerError};
 use lantern_protocol::{Address, Signable, Signature};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
+    ops::Deref,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, PoisonError},
 };
@@ -66,8 +67,22 @@ pub struct Place {
     pub label: String,
 }
 
+/// A session, which keeps its library from being started anew.
+struct Login {
+    session: Session,
+    _module: Arc<Pkcs11>,
+}
+
+impl Deref for Login {
+    type Target = Session;
+
+    fn deref(&self) -> &Session {
+        &self.session
+    }
+}
+
 impl Place {
-    fn log_in(&self, pin: &AuthPin) -> Result<Session, Error> {
+    fn log_in(&self, pin: &AuthPin) -> Result<Login, Error> {
         let module = load(&self.module)?;
         let started = module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK));
         unless_done(started, RvError::CryptokiAlreadyInitialized)?;
@@ -81,7 +96,10 @@ impl Place {
         let session = module.open_rw_session(slot)?;
         let login = session.login(UserType::User, Some(pin));
         unless_done(login, RvError::UserAlreadyLoggedIn)?;
-        Ok(session)
+        Ok(Login {
+            session,
+            _module: module,
+        })
     }
 
     fn find_all(&self, session: &Session, class: ObjectClass) -> Result<Vec<ObjectHandle>, Error> {
@@ -130,13 +148,21 @@ impl Place {
 }
 
 /// A library may run threads of its own, so it stays loaded for as long as the process lives.
-fn load(path: &Path) -> Result<Pkcs11, Error> {
-    static LOADED: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
+///
+/// One that has lost its token may never look for it again. So one with no [`Login`] is stopped, for the caller to start.
+fn load(path: &Path) -> Result<Arc<Pkcs11>, Error> {
+    static LOADED: Mutex<BTreeMap<PathBuf, Arc<Pkcs11>>> = Mutex::new(BTreeMap::new());
     let mut loaded = LOADED.lock().unwrap_or_else(PoisonError::into_inner);
-    if !loaded.contains_key(path) {
-        loaded.insert(path.into(), Pkcs11::new(path)?);
+    // Two names for one file are one library.
+    match loaded.entry(path.canonicalize().unwrap_or_else(|_| path.into())) {
+        Entry::Vacant(entry) => Ok(entry.insert(Pkcs11::new(path)?.into()).clone()),
+        Entry::Occupied(entry) => {
+            if Arc::strong_count(entry.get()) == 1 {
+                _ = Pkcs11::clone(entry.get()).finalize();
+            }
+            Ok(entry.get().clone())
+        }
     }
-    Ok(loaded[path].clone())
 }
 
 fn sign(session: &Session, key: ObjectHandle, bytes: &[u8]) -> Result<Vec<u8>, ModuleError> {
@@ -158,7 +184,7 @@ pub struct Hsm {
     /// Dropped once it is refused, since a few more tries would lock the token. Spares share it.
     pin: Arc<Mutex<Option<AuthPin>>>,
     address: Address,
-    open: Option<(Session, ObjectHandle)>,
+    open: Option<(Login, ObjectHandle)>,
 }
 
 impl Hsm {
@@ -189,7 +215,7 @@ impl Hsm {
         })
     }
 
-    fn reopen(&mut self) -> Result<(Session, ObjectHandle), Error> {
+    fn reopen(&mut self) -> Result<(Login, ObjectHandle), Error> {
         let shared = || self.pin.lock().unwrap_or_else(PoisonError::into_inner);
         let pin = shared().clone().ok_or(Error::Pin)?;
         let session = self.place.log_in(&pin);
