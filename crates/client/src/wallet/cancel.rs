@@ -8,7 +8,7 @@ use super::{
     outbox::Transaction,
     pending::{held, unfinished},
 };
-use crate::Error;
+use crate::{Error, client::OnContest};
 use lantern_protocol::{Receipt, Reference, SignedTransfer, Transfer, Verified};
 use lantern_wallet_rules::{CallOff, PATIENCE, Till, Wish};
 use std::time::Duration;
@@ -171,8 +171,9 @@ impl Wallet {
                     )));
                 }
                 Some((CallOff::Wait, _)) => sleep(PATIENCE.min(wallet.client.time_left())).await,
-                Some((CallOff::Finish, shown)) => _ = wallet.press(shown, PATIENCE).await?,
-                Some((CallOff::Fill(filler), _)) => _ = wallet.press(filler, PATIENCE).await?,
+                Some((CallOff::Finish, next) | (CallOff::Fill(next), _)) => {
+                    wallet.press(next, PATIENCE, OnContest::Stop).await?;
+                }
             }
             has_waited = true;
         }

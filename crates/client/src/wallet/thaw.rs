@@ -9,7 +9,11 @@ use super::{
     outbox::{Transaction, bundle},
     pending::unfinished,
 };
-use crate::{Error, Hint, Rows, client::before, format_money};
+use crate::{
+    Error, Hint, Rows,
+    client::{OnContest, before},
+    format_money,
+};
 use lantern_protocol::{Equivocation, Network, SignedTransfer, Transfer, api::Code};
 use lantern_wallet_rules::{Closed, Hold, PATIENCE, Row, Step, Wish};
 use std::{
@@ -110,12 +114,12 @@ impl Wallet {
             };
 
             // On a slow network, a fixed time might never be enough.
-            let patience = match stuck {
-                Some((last, patience)) if last == transfer => 2 * patience,
-                _ => PATIENCE,
+            let (patience, on_contest) = match stuck {
+                Some((last, patience)) if last == transfer => (2 * patience, OnContest::AskOthers),
+                _ => (PATIENCE, OnContest::Stop),
             };
             stuck = None;
-            if !wallet.press(transfer, patience).await? {
+            if !wallet.press(transfer, patience, on_contest).await? {
                 stuck = Some((transfer, patience));
                 wallet.look().await.map_err(unfinished)?;
             }
@@ -233,7 +237,7 @@ impl Wallet {
                 }
                 Closed::Finish(transfer) => {
                     tried.push(transfer);
-                    if self.send_known(transfer, PATIENCE).await? {
+                    if self.send_known(transfer, PATIENCE, OnContest::Stop).await? {
                         let top = rows.top;
                         rows = self.survey().await?;
                         // The rules have let only the row that was planned for pay.
@@ -251,9 +255,10 @@ impl Wallet {
         &self,
         transfer: Transfer,
         patience: Duration,
+        on_contest: OnContest,
     ) -> Result<bool, Error> {
         let deadline = Instant::now() + patience.min(self.client.time_left());
-        let is_decided = self.send_known(transfer, patience).await?;
+        let is_decided = self.send_known(transfer, patience, on_contest).await?;
         if !is_decided {
             sleep_until(deadline).await;
         }
@@ -261,13 +266,18 @@ impl Wallet {
     }
 
     /// Sends a known transfer for at most `time`, and stores what is proved. Says whether its slot is decided.
-    async fn send_known(&self, transfer: Transfer, time: Duration) -> Result<bool, Error> {
+    async fn send_known(
+        &self,
+        transfer: Transfer,
+        time: Duration,
+        on_contest: OnContest,
+    ) -> Result<bool, Error> {
         let signed = self.transact(move |books| Ok(books.signature_of(&transfer)?));
         let Some(signed) = signed.await? else {
             return Ok(true);
         };
         let signed = self.ready_to_send(&[signed]).await?[0];
-        let receipt = match self.client.within(time).pay(&signed).await {
+        let receipt = match self.client.within(time).pay_or(&signed, on_contest).await {
             Ok(receipt) => receipt.into_inner(),
             Err(Error::Beaten(winner)) => *winner,
             Err(Error::ReceiptExpired) => return Ok(true),

@@ -211,6 +211,21 @@ async fn a_call_that_is_still_retrying_stops_once_its_payment_is_cancelled() {
     }
 }
 
+/// Bug Z1821.
+#[tokio::test]
+async fn a_gateway_that_proves_a_contest_and_passes_on_neither_rival_stops_no_account() {
+    let scene = Scene::thawing();
+    let wallet = scene.open(&[Hoards(0), Hoards(1)]).await;
+    scene.fake.ledger().hoard = wallet.sign(&[payment(100, "tea")]).await.unwrap();
+    let outcome = wallet.cancel(0).await;
+    assert!(
+        matches!(outcome, Ok(Cancellation::Cancelled(_))),
+        "{outcome:?}"
+    );
+    wallet.pay(payment(200, "rent")).await.unwrap();
+    assert_eq!(amounts_seen(&scene), [1, 200]);
+}
+
 /// Bug F32. A gateway that kept the payment shows it to half of the validators, and to no look.
 #[tokio::test]
 #[should_panic(expected = "the votes split")]

@@ -86,11 +86,16 @@ pub enum Manner {
     Replays,
     /// Says this of every transfer, with no proof, and passes none on.
     Refuses(Code),
+    /// Is honest unless it is the first to be sent a transfer. It then passes on none, and proves each a rival of another.
+    Hoards(u8),
 }
 
 #[derive(Default)]
 pub struct Ledger {
     pub settled: BTreeMap<Slot, Transfer>,
+    /// The gateway that hoards, and what it has.
+    pub hoarder: Option<u8>,
+    pub hoard: Vec<SignedTransfer>,
     /// Locks that only a look shows.
     pub locks: Vec<SignedTransfer>,
     /// What becomes of a rival of one of those.
@@ -312,6 +317,32 @@ impl Fake {
 
     /// As [`Self::submit`], unless a lock or a lane stands in the way.
     fn submit_signed(&self, signed: SignedTransfer) -> Result<Bundle, Box<Problem>> {
+        if let Manner::Hoards(name) = self.manner {
+            if *self.ledger().hoarder.get_or_insert(name) != name {
+                let manner = Manner::Honest;
+                return Self {
+                    manner,
+                    ..self.clone()
+                }
+                .submit_signed(signed);
+            }
+            self.ledger().hoard.push(signed);
+            let rival = self
+                .ledger()
+                .hoard
+                .iter()
+                .find(|it| **it != signed)
+                .copied();
+            return Err(Box::new(Problem {
+                proof: rival.map(|first| {
+                    Box::new(Equivocation {
+                        first,
+                        second: signed,
+                    })
+                }),
+                ..problem(Code::Conflict)
+            }));
+        }
         if let Some(problem) = self.refusal(signed) {
             self.ledger().seen.push(signed.transfer);
             return Err(problem.into());
