@@ -1,6 +1,6 @@
 # Z1425: a beaten row that was paid under a new id was paid again after a restore
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Partly fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester of `d4ce3c25`.
 
@@ -8,12 +8,10 @@
 
 **Cause.** Only the first folder knew that the row's key was spent.
 
-**Fix.** That of [Z1074](Z1074-cancelled-row-paid-twice-by-the-advice.md), which needs only the history.
+**Fix.** For a payout that has begun, that of [Z1074](Z1074-cancelled-row-paid-twice-by-the-advice.md). A single id, or a payout of which no row was paid, leaves no stamp. Its history is the same as one in which the id is new, so the wallet answers `unsure` to both: `check_renamed` refuses a stamped payment if an unnamed transfer from elsewhere, after the first slot, paid its recipient its amount.
 
-**Cost.** As there.
+To let a beaten id be paid under its own name would not mend histories that exist. Nor would a marker in the history. Neither was built.
 
-**Test.** `a_cancelled_row_that_was_paid_under_a_new_id_is_not_paid_by_the_next_run`, in `crates/cli/tests/payouts.rs`.
+**Cost.** It is a large one. After a restore, or beside a second device, each new id that repeats an old recipient and amount needs `--not-paid-before`, as next month's wages do. That lasts until the old id is repeated in this folder. A stamped payment scans the outbox once more.
 
-**What is left.** A single id, or a payout of which no row was paid, leaves no stamp, so a restored folder takes it for new. The cure is to let a beaten id be paid under its own name. `a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore` is expected to fail.
-
-A beaten transfer is in no history, so that history is the same as one in which the first id was never tried, and is a new payment of the same amount. A second model pointed out that this is no proof: the wallet could answer `unsure` to both, at the cost of asking more often. That is the fix to try.
+**Test.** `a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore`, in `crates/client/tests/sdk/once.rs`.

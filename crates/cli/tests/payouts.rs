@@ -99,7 +99,8 @@ fn an_id_that_is_retyped_pays_nobody_again_even_after_a_restore() {
         }
         pay_out(&net, folder, &long.to_lowercase(), &[4]).fails("was signed");
     }
-    pay_out(&net, FOLDERS[1], "Lohn April", &[1, 2]).ok();
+    pay_out(&net, FOLDERS[1], "Lohn April", &[1, 2]).fails("under another id");
+    pay_out(&net, FOLDERS[1], "Lohn April", &[3]).ok();
     assert_eq!(
         pay_out(&net, FOLDERS[1], long, &[4]).ok()["signed_before"],
         1

@@ -101,9 +101,10 @@ fn a_repeated_payout_pays_only_the_rows_that_were_not_paid() {
     );
     assert_eq!(net.balance(bob), 100_600);
 
-    // The same rows under another id are another payout.
-    net.run("payout wages.csv --id february --wallet restored")
-        .ok();
+    // The same rows under another id are another payout, if their owner says so.
+    let payout = "payout wages.csv --id february --wallet restored";
+    assert_eq!(net.run(payout).fails("under another id")["code"], "unsure");
+    net.run(&format!("{payout} --not-paid-before")).ok();
     assert_eq!(net.balance(bob), 101_000);
 }
 

@@ -130,6 +130,11 @@ pub enum Error {
     )]
     MayBeRetyped(Option<String>),
     #[error(
+        "the transfer with sequence {0}, from before a restore or from another copy, paid the same recipient the same \
+         amount. It may be this payment under another id. Nothing new was signed"
+    )]
+    MayBeRenamed(u64),
+    #[error(
         "row {0} of this payout was signed before, and the file now ends before it, so a row that has moved could \
          be paid twice; nothing was signed. Put each row back in its place, or pay only the unpaid ones under a new id"
     )]
@@ -314,6 +319,7 @@ impl Error {
             | Self::MayBeHeld(_)
             | Self::PaidApart(_)
             | Self::MayBeRetyped(_)
+            | Self::MayBeRenamed(_)
             | Self::LooksPaid { .. }
             | Self::Ambiguous { .. } => "unsure",
             Self::SlotTaken(_) => "slot_taken",

@@ -37,7 +37,7 @@ pub struct Draft {
     /// What calls for it, if it is an opening or a refund.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     thaw: Option<thaw::Grounds>,
-    /// The slots that were seen to pay the same. This needs no proof, since it can only make a wallet ask.
+    /// The slots that pay the same, or may. This needs no proof, since it can only make a wallet ask.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     alike: BTreeSet<u64>,
 }
@@ -108,8 +108,9 @@ impl Client {
             thaw: None,
             alike: BTreeSet::new(),
         };
-        draft.check(self.network())?;
-        draft.alike = history::alike(self, &draft.transfer).await;
+        let counters = draft.check(self.network())?;
+        let debited = draft.debited(self.network(), &counters);
+        draft.alike = history::alike(self, &draft.transfer, debited).await;
         Ok(draft)
     }
 }
@@ -166,6 +167,12 @@ impl Draft {
         };
         afford(network, counters.credited, tally, transfer.amount.into())?;
         Ok(counters)
+    }
+
+    /// What the account was debited before this draft, whose proof gave `counters`.
+    fn debited(&self, network: &Network, counters: &Counters) -> u128 {
+        let exact = self.proof.debited_before(network, self.transfer.sequence);
+        exact.unwrap_or(counters.debited)
     }
 
     /// The tally of a wallet that had `ours`, once it has signed this draft, whose proof gave `counters`.
@@ -290,8 +297,7 @@ impl OfflineWallet {
             }
             let may_be_order = draft.thaw.is_none() && transfer.reference != Reference::default();
             if may_be_order && !self.not_paid_before {
-                let debited = draft.proof.debited_before(&self.network, transfer.sequence);
-                history::check(&books, draft, debited.unwrap_or(counters.debited))?;
+                history::check(&books, draft, draft.debited(&self.network, &counters))?;
             }
             let mut ours = books.tally()?.unwrap_or_default();
             if draft.thaw.is_none() && ours.next >= transfer.lane().first() + Lane::LAST_COUNT {

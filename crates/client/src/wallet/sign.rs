@@ -8,7 +8,7 @@ use super::{
     outbox::{Tally, Transaction},
     paid::{Asker, lookup, paid_as_link, unsigned},
     pending::held,
-    slips::check_first_row,
+    slips::{check_first_row, check_renamed},
     sync::Synced,
     till::AtTill,
 };
@@ -117,6 +117,10 @@ impl Wallet {
             // Decided again under the lock, since another task or process may have signed some by now.
             let new = unsigned(&books, &payments)?;
             check_new(&books, asker, &new, word_ends)?;
+            // A list in order is judged as a whole, since it may have begun.
+            if !is_in_order {
+                check_renamed(&books, asker.sender, &new, word_ends)?;
+            }
             let needed = new.iter().map(|payment| u128::from(payment.amount)).sum();
             let mut tally = books.tally()?.unwrap_or_default();
             check_slots(&books, tally.next..tally.next + new.len() as u64)?;

@@ -10,7 +10,7 @@ use super::{
     spelling::{Search, folded, is_blank, search},
 };
 use crate::{Error, UnpaidRows};
-use lantern_protocol::Reference;
+use lantern_protocol::{Address, Reference};
 use lantern_wallet_rules::{Asked, Likeness, calls_off, stamp};
 use std::collections::{HashMap, HashSet};
 
@@ -101,7 +101,7 @@ impl Wallet {
         first: u64,
         rows: &[Payment],
     ) -> Result<(), Error> {
-        let rows = rows.to_vec();
+        let (sender, rows) = (self.address(), rows.to_vec());
         self.transact(move |books| {
             let (mut slots, mut unpaid) = (HashSet::new(), HashMap::<_, UnpaidRows>::new());
             let freed = books.freed()?;
@@ -119,8 +119,11 @@ impl Wallet {
                     (None, None) => {}
                 }
             }
-            let Some(&began) = slots.iter().min().filter(|_| !unpaid.is_empty()) else {
+            if unpaid.is_empty() {
                 return Ok(());
+            }
+            let Some(&began) = slots.iter().min() else {
+                return check_renamed(&books, sender, &rows, first);
             };
             for it in books.live_from(began)? {
                 if it.sequence >= first
@@ -168,6 +171,32 @@ impl Wallet {
         })
         .await
     }
+}
+
+/// Fails if another folder may have paid one of `new` under another id, from the slot `first` on.
+///
+/// Its own id may have been beaten or cancelled there, which leaves nothing in the history but a used slot. And a stamp
+/// does not say whose it is.
+pub(super) fn check_renamed(
+    books: &Transaction<'_>,
+    sender: Address,
+    new: &[Payment],
+    first: u64,
+) -> Result<(), Error> {
+    let is_stamped =
+        |it: &&Payment| (it.key.as_ref()).is_some_and(|key| it.reference == stamp(sender, key));
+    let stamped = new.iter().filter(is_stamped);
+    let asked: HashSet<_> = stamped.map(|it| (it.recipient, it.amount)).collect();
+    let slots = first.max(1)..i64::MAX as u64;
+    if asked.is_empty() || slots.is_empty() {
+        return Ok(());
+    }
+    let live = books.unnamed(slots)?.into_iter().filter(|it| !it.is_dead);
+    live.map(|it| it.transfer)
+        .rfind(|it| {
+            it.reference != Reference::default() && asked.contains(&(it.recipient, it.amount))
+        })
+        .map_or(Ok(()), |it| Err(Error::MayBeRenamed(it.sequence)))
 }
 
 /// Fails if `key` would begin a payout that this folder has under another spelling.

@@ -336,9 +336,8 @@ async fn a_queued_payment_with_no_key_is_held_back_while_an_earlier_slot_has_no_
     assert_eq!(times_paid(&scene, 100), 2);
 }
 
-/// What is left of bug Z1425.
+/// Bug Z1425.
 #[tokio::test]
-#[should_panic(expected = "it paid again")]
 async fn a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore() {
     let scene = Scene::new();
     let (first, _folder) = scene.restore().await;
@@ -347,8 +346,18 @@ async fn a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore() {
     assert_eq!(first.pay(rent("rent")).await.unwrap_err().code(), "beaten");
     first.pay(rent("rent again")).await.unwrap();
     let restored = with_indexer(&scene, &scene.open(&[Honest]).await).await;
-    _ = restored.pay(rent("rent")).await;
-    assert_eq!(times_paid(&scene, 100), 1, "it paid again");
+    let alone = restored.pay(rent("rent")).await;
+    assert_eq!(alone.expect_err("it paid again").code(), "unsure");
+    for wallet in [restored.clone(), restored.in_order()] {
+        let listed = wallet.pay_all(&[rent("rent")], drop).await;
+        assert_eq!(listed.expect_err("it paid again").code(), "unsure");
+    }
+    assert_eq!(times_paid(&scene, 100), 1);
+
+    let tea = payment(30, "tea").stamped(first.address());
+    restored.pay(tea).await.unwrap();
+    restored.not_paid_before().pay(rent("May")).await.unwrap();
+    assert_eq!([30, 100].map(|it| times_paid(&scene, it)), [1, 2]);
 }
 
 /// Bug Z1431.
@@ -425,13 +434,43 @@ async fn a_list_whose_rows_turn_out_void_names_each_that_was_paid_apart() {
     assert_eq!([20, 30, 40].map(|it| times_paid(&scene, it)), [2, 2, 1]);
 }
 
-/// What is left of bug Z1658.
+/// Bug Z1658.
 #[tokio::test]
-#[should_panic(expected = "it signed the order again")]
 async fn an_offline_folder_notices_a_winner_of_the_same_amount_that_nobody_shows() {
     sign_after(100, true, false)
         .await
         .expect_err("it signed the order again");
+}
+
+/// Bug Z1658.
+#[tokio::test]
+async fn an_offline_folder_notices_winners_of_the_same_sum_that_nobody_shows() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let lost = [payment(60, "tea"), payment(70, "cake")];
+    wallet.sign(&lost).await.unwrap();
+    let (other, _folder) = scene.restore().await;
+    other.pay(order(100)).await.unwrap();
+    other.pay(payment(30, "milk")).await.unwrap();
+    scene.fake.ledger().pruned = true;
+    let signed = sign_offline(&scene, &wallet).await;
+    assert!(matches!(signed, Err(Error::BadDraft(_))));
+}
+
+#[tokio::test]
+async fn an_offline_folder_signs_past_pruned_slots_that_it_or_an_indexer_knows() {
+    for has_receipts in [false, true] {
+        let scene = Scene::new();
+        let mut wallet = scene.open(&[Honest]).await;
+        let signed = wallet.sign(&[payment(100, "tea")]).await.unwrap();
+        wallet.client().pay(&signed[0]).await.unwrap();
+        match has_receipts {
+            true => _ = wallet.finish().await.unwrap(),
+            false => wallet = with_indexer(&scene, &wallet).await,
+        }
+        scene.fake.ledger().pruned = true;
+        sign_offline(&scene, &wallet).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -5,55 +5,85 @@
 
 use super::Draft;
 use crate::{
-    Client, Error, Payment,
+    Client, Error, Fate, Payment,
     wallet::{SHORT, outbox::Transaction, paid::Unnamed},
 };
 use futures_util::future::join_all;
 use lantern_protocol::{
-    Reference, Slot, Transfer,
-    history::{Direction, Search},
+    Address, Reference, Slot, Transfer,
+    history::{Direction, MAX_LIMIT, Order, Search},
 };
 use lantern_wallet_rules::{Asked, PATIENCE};
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 use tokio::time::timeout;
 
-/// The slots that pay the same as `transfer`, if it has a reference, as far as gateways and indexers show them.
-pub(super) async fn alike(client: &Client, transfer: &Transfer) -> BTreeSet<u64> {
+/// The slots of its lane that pay the same as `transfer`, or may, if it has a reference. The account has been `debited` so
+/// much before it.
+pub(super) async fn alike(client: &Client, transfer: &Transfer, debited: u128) -> BTreeSet<u64> {
     if transfer.reference == Reference::default() {
         return BTreeSet::new();
     }
-    let (sender, wait) = (transfer.sender, PATIENCE.max(client.time_left() / 3));
-    let client = client.within(wait);
-    let slots = (transfer.lane().first()..transfer.sequence)
-        .rev()
-        .take(SHORT);
-    let recent = join_all(slots.map(|sequence| client.receipt(Slot { sender, sequence })));
-    let search = Search {
-        direction: Some(Direction::Out),
-        reference: Some(transfer.reference),
-        ..Search::account(sender)
-    };
-    let page = async {
-        timeout(wait, client.history()?.page(&search))
-            .await
-            .ok()?
-            .ok()
-    };
-    let (recent, page) = tokio::join!(recent, page);
+    let slots = transfer.lane().first()..transfer.sequence;
+    let shown = shown(client, transfer.sender, slots.clone()).await;
+    let same = shown.values().filter(|it| pay_the_same(it, transfer));
+    let mut alike: BTreeSet<_> = same.map(|it| it.sequence).collect();
 
-    let listed = page
-        .iter()
-        .flat_map(|it| &it.records)
-        .map(|it| &it.transfer);
-    let shown = recent
-        .iter()
-        .flatten()
-        .map(|it| it.transfer())
-        .chain(listed);
-    shown
-        .filter(|it| pay_the_same(it, transfer))
-        .map(|it| it.sequence)
-        .collect()
+    // The slots that nobody shows have paid the rest, and each of them at least one unit.
+    let rest = debited.saturating_sub(shown.values().map(debit).sum());
+    let may_hide = match slots.end - slots.start - shown.len() as u64 {
+        0 => false,
+        1 => rest == transfer.amount.into(),
+        unseen => rest >= u128::from(transfer.amount) + u128::from(unseen - 1),
+    };
+    if may_hide {
+        alike.extend(slots.filter(|it| !shown.contains_key(it)).take(SHORT));
+    }
+    alike
+}
+
+/// The transfers in these `slots`, by sequence, as far as gateways and indexers prove them in time.
+async fn shown(client: &Client, sender: Address, slots: Range<u64>) -> BTreeMap<u64, Transfer> {
+    let wait = PATIENCE.max(client.time_left() / 3);
+    let client = client.within(wait);
+    let recent = slots.clone().rev().take(SHORT);
+    let recent = join_all(recent.map(|sequence| client.receipt(Slot { sender, sequence })));
+
+    let mut listed = BTreeMap::new();
+    let list = async {
+        let mut search = Search {
+            direction: Some(Direction::Out),
+            order: Order::Oldest,
+            limit: Some(MAX_LIMIT),
+            ..Search::account(sender)
+        };
+        while let Some(history) = client.history()
+            && let Ok(page) = history.page(&search).await
+        {
+            listed.extend(
+                page.records
+                    .iter()
+                    .map(|it| (it.transfer.sequence, it.transfer)),
+            );
+            if !page.more {
+                break;
+            }
+            search.cursor = Some(page.cursor);
+        }
+    };
+    let (recent, _) = tokio::join!(recent, timeout(wait, list));
+
+    let recent = recent.iter().flatten().map(|it| *it.transfer());
+    listed.extend(recent.map(|it| (it.sequence, it)));
+    listed.retain(|sequence, _| slots.contains(sequence));
+    listed
+}
+
+/// What `transfer` adds to its lane's debits.
+fn debit(transfer: &Transfer) -> u128 {
+    transfer.base().unwrap_or(transfer.amount.into())
 }
 
 /// Fails unless the folder knows every earlier transfer of the account, and none from elsewhere looks like the draft's.
@@ -70,14 +100,12 @@ pub(super) fn check(books: &Transaction<'_>, draft: &Draft, debited: u128) -> Re
     let rows = books.live_from(0)?;
     let slots = transfer.lane().first()..transfer.sequence;
     let in_lane = rows.iter().filter(|it| slots.contains(&it.sequence));
-    let sum: u128 = in_lane
-        .map(|it| it.base().unwrap_or(it.amount.into()))
-        .sum();
-    let known = rows.iter().filter(|it| pay_the_same(it, &transfer));
-    let agrees = sum == debited
-        && draft
-            .alike
-            .is_subset(&known.map(|it| it.sequence).collect());
+    let mut agrees = in_lane.map(debit).sum::<u128>() == debited;
+    for &sequence in draft.alike.range(..transfer.sequence) {
+        agrees &= books.by_sequence(sequence)?.is_some_and(|row| {
+            row.fate != Fate::Pending || pay_the_same(&row.signed.transfer, &transfer)
+        });
+    }
 
     if agrees && books.unknown(0..transfer.sequence)? == 0 && earlier.closest(asked).is_none() {
         return Ok(());
