@@ -11,7 +11,7 @@ use super::throttle::Throttle;
 use std::time::{Duration, Instant};
 
 /// Validators do not limit a reply within the base depth, and none of those is longer than this.
-const SHORT: usize = 4 << 10;
+pub const SHORT: usize = 4 << 10;
 
 /// The rate of long replies: 1 MB a second. Validators limit themselves to 0.7.
 const LONG_BYTES_PER_MILLI: u64 = 1_000;
