@@ -5,8 +5,18 @@ mod harness;
 use harness::{
     Net,
     Server::{Gateway, Validator},
-    eventually, reserve_address,
+    eventually,
+    links::Links,
+    reserve_address,
 };
+
+/// Bug Z1975. A stall of a few seconds, at either end, also ends a connection.
+#[test]
+fn a_survey_calls_again_if_its_connections_break() {
+    let net = Net::start("--reserve 0.01");
+    Links::lay_for_one_in(&net, 2);
+    assert_eq!(net.run("roster status").ok()["newest"], true);
+}
 
 /// Bug Z1047.
 #[test]

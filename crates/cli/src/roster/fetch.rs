@@ -3,7 +3,7 @@
 //! A roster says where a validator may go, and not whether it has gone. So an address is replaced only by one at which
 //! the validator's key has just answered.
 
-use super::survey::Survey;
+use super::survey::{Survey, persist};
 use crate::{options::FolderOptions, output::Output};
 use anyhow::{Context as _, Result, bail};
 use futures_util::future::join_all;
@@ -74,7 +74,7 @@ async fn find(folder: &NetworkFolder, rosters: &Rosters, seat: ValidatorId) -> O
     let dialer = folder.dialer(seat, None);
     for place in std::iter::once(listed).chain(rosters.endpoints(seat)) {
         dialer.move_to(place);
-        if dialer.connect().await.is_ok() {
+        if persist(|| dialer.connect()).await.is_ok() {
             return Some(place.into());
         }
     }

@@ -89,6 +89,18 @@ pub async fn shows_approval(
     timeout_at(Instant::now() + GRACE, watch).await == Ok(true)
 }
 
+/// Makes a call that fails up to four times. A stall of a few seconds, at either end, breaks a connection.
+pub async fn persist<T, E, Call: Future<Output = Result<T, E>>>(
+    call: impl Fn() -> Call,
+) -> Result<T, E> {
+    for _ in 0..3 {
+        if let Ok(answer) = call().await {
+            return Ok(answer);
+        }
+    }
+    call().await
+}
+
 async fn ask_the_silent(
     folder: &NetworkFolder,
     moves: &Rosters,
@@ -99,7 +111,7 @@ async fn ask_the_silent(
         .zip(&*answers)
         .filter(|(_, it)| **it == Answer::Silent);
     let mut asking: FuturesUnordered<_> = silent
-        .map(|(id, _)| async move { (id, ask(folder, moves, rosters, id).await) })
+        .map(|(id, _)| async move { (id, persist(|| ask(folder, moves, rosters, id)).await) })
         .collect();
 
     let mut deadline = Instant::now() + TIMEOUT;

@@ -14,13 +14,18 @@ pub struct Links(Arc<Mutex<()>>);
 impl Links {
     /// Points the folder of a prepared network here. `net.folder` keeps the validators' own addresses.
     pub fn lay(net: &Net) -> Self {
+        Self::lay_for_one_in(net, 1)
+    }
+
+    /// The same, but of so many `calls` to a validator, it hangs up on all but the last.
+    pub fn lay_for_one_in(net: &Net, calls: usize) -> Self {
         let (gate, mut folder) = (Arc::default(), net.folder.clone());
         for endpoint in &mut folder.peers.validators {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let (validator, gate) = (std::mem::replace(endpoint, address), Arc::clone(&gate));
             thread::spawn(move || {
-                for caller in listener.incoming().flatten() {
+                for caller in listener.incoming().flatten().skip(calls - 1).step_by(calls) {
                     _ = join(caller, &validator, &gate);
                 }
             });
