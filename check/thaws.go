@@ -62,6 +62,9 @@ func (t *Town) newOwners(count int) (owners []*Owner) {
 	return owners
 }
 
+// satOn has the amount of each transfer that a sitting gateway has kept. No two intents have one amount.
+var satOn sync.Map
+
 // sittingGateway stands in front of a real one. It keeps every transfer, and says nothing of it.
 func (s *Scene) sittingGateway() (string, chan SignedTransfer) {
 	address, kept := s.address(), make(chan SignedTransfer, 1000)
@@ -72,6 +75,7 @@ func (s *Scene) sittingGateway() (string, chan SignedTransfer) {
 			proxy.ServeHTTP(out, r)
 		} else if json.NewDecoder(r.Body).Decode(&signed) == nil {
 			kept <- signed
+			satOn.Store(signed.Amount, true)
 			<-r.Context().Done()
 		}
 	})
@@ -147,13 +151,25 @@ func (s *Scene) leavePending(o *Owner, device int, gateway string) (key string, 
 	i := Intent{now(), "wallet", o.devices[device] + "-pending", o.amounts[device] + lastAmount.Add(1)}
 	record.Add(i)
 	command = []string{"pay", s.spare().String(), money(i.Amount), "--id", i.Key, "--wallet", o.devices[device]}
-	await(comeback, func() bool {
+	untilSatOn(i.Amount, func(seconds int) int {
 		c := Command{What: "sat-on", Key: i.Key}
-		s.lantern(&c, comeback, slices.Concat(command, []string{"--gateway", gateway, "--timeout", "4"})...)
+		s.lantern(&c, comeback, slices.Concat(command, []string{"--gateway", gateway, "--timeout", fmt.Sprint(seconds)})...)
 		record.Add(c)
-		return c.Exit == 75
+		return c.Exit
 	})
 	return i.Key, command
+}
+
+// untilSatOn repeats a payment until it is pending, and a sitting gateway has it. A command that signs as its time
+// runs out is pending too, though it has sent nothing. A try that was too short is followed by a longer one.
+func untilSatOn(amount uint64, pay func(seconds int) (exit int)) {
+	seconds := 2
+	await(comeback, func() bool {
+		seconds = min(2*seconds, 32)
+		exit := pay(seconds)
+		_, kept := satOn.Load(amount)
+		return exit == 75 && kept
+	})
 }
 
 // thaw plays three contests. The heavier rival is certified in secret, or the lighter, or neither.
