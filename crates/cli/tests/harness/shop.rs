@@ -8,6 +8,7 @@ use std::{
     io::{self, Write as _},
     net::TcpStream,
     path::PathBuf,
+    process::Command,
 };
 
 pub struct Shop {
@@ -27,10 +28,15 @@ impl Shop {
 
     /// Starts one with the settings that are there.
     pub fn serve(net: &Net) -> Self {
+        Self::serve_by(net, &mut net.command("merchant"))
+    }
+
+    /// The same, with a `command` of the caller's.
+    pub fn serve_by(net: &Net, command: &mut Command) -> Self {
         let log = net.path("merchant.log");
         let shop = Self {
             config: Config::load(&net.path("merchant.toml")).unwrap(),
-            process: Process::spawn(net.command("merchant").stderr(File::create(&log).unwrap())),
+            process: Process::spawn(command.stderr(File::create(&log).unwrap())),
             log,
         };
         eventually("it is ready", || shop.get("/ready").0 == 200);
