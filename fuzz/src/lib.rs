@@ -8,14 +8,20 @@ mod compact;
 mod datagrams;
 mod decoders;
 mod files;
+mod frames;
 mod log;
 mod proofs;
 mod samples;
+mod settings;
 mod validator;
 
 pub use decoders::{answer, ask, chunk, json, link, record, stream, text};
 pub use files::{holders, parcel, table};
-pub use {compact::compact, datagrams::datagrams, log::log, proofs::proofs, validator::validator};
+pub use settings::{key_file, settings};
+pub use {
+    compact::compact, datagrams::datagrams, frames::frames, log::log, proofs::proofs,
+    validator::validator,
+};
 
 /// A target, with well-formed inputs to start from.
 pub struct Target {
@@ -28,7 +34,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 19] = [
     Target {
         name: "datagrams",
         run: datagrams,
@@ -108,6 +114,21 @@ pub const TARGETS: [Target; 16] = [
         name: "parcel",
         run: parcel,
         seeds: files::parcels,
+    },
+    Target {
+        name: "frames",
+        run: frames,
+        seeds: frames::seeds,
+    },
+    Target {
+        name: "settings",
+        run: settings,
+        seeds: settings::settings_files,
+    },
+    Target {
+        name: "key_file",
+        run: key_file,
+        seeds: settings::key_files,
     },
 ];
 
