@@ -410,7 +410,11 @@ fn deliver_padded_batches(scene: Scene) {
 #[test]
 fn a_liars_feed_of_padded_batches_stops_no_checkpoints() {
     let _stage = take_the_stage();
-    Scene::new(4).play(MOST, |scene, left| {
+    feed_padded_batches(Scene::new(4));
+}
+
+fn feed_padded_batches(scene: Scene) {
+    scene.play(MOST, |scene, left| {
         if left == 8 {
             scene.top_up_feeds(&[scene.signer()], 60);
         }
@@ -444,4 +448,12 @@ fn show_fresh_votes_in_parts(mut scene: Scene) {
 fn padded_batches_stop_no_checkpoints_without_the_gate() {
     let _stage = take_the_stage();
     deliver_padded_batches(without_the_gate());
+}
+
+/// Bug L2 again.
+#[test]
+#[should_panic(expected = "no checkpoint in 6 turns")]
+fn a_liars_feed_stops_no_checkpoints_without_the_gate() {
+    let _stage = take_the_stage();
+    feed_padded_batches(without_the_gate());
 }

@@ -552,8 +552,7 @@ fn an_excuse_is_no_report_though_the_tenure_is_lodged() {
 }
 
 /// U55. Never more than two have forgotten at once. Validator 1 reaches too few peers to sign a new tenure.
-#[test]
-fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
+fn doubts_despite_a_stale_report() -> (Cluster, Entry) {
     let mut cluster = of_size(7);
     cluster.run(30_000);
     let [first, third] = [0, 2].map(|id| cluster.disk(id).clone());
@@ -568,6 +567,23 @@ fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
     cluster.start(1);
     cluster.mend(0, 1);
     cluster.run(60_000);
+    (cluster, withheld)
+}
+
+/// Only the doubter is shown the rival, so the locks are not split.
+#[test]
+fn after_a_stale_report_the_hidden_payment_settles_unaided() {
+    let (mut cluster, _) = doubts_despite_a_stale_report();
+    spends_again(&mut cluster, &[0], &[5, 6]);
+    assert!(cluster.is_doubting(0));
+    cluster.heal();
+    all_join(&mut cluster, 0..3);
+    settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
+}
+
+#[test]
+fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
+    let (mut cluster, withheld) = doubts_despite_a_stale_report();
     let is_spent_twice = spends_again(&mut cluster, &[0, 3, 4], &[5, 6]);
     assert!(!is_spent_twice, "money was spent twice");
     assert!(cluster.validator(0).safety().is_tenure_lodged());
