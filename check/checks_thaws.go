@@ -78,7 +78,7 @@ var thawChecks = []Check{
 	{"D110/may-be-held", func(c *Case, test Test) {
 		for _, u := range c.Undated {
 			if u.Held >= u.Amount {
-				test(u.Code == "unsure" || u.Code == "unanswered", "%+v", u)
+				test(u.Code == "unsure", "%+v", u)
 			}
 		}
 	}, func(h *History, c *Case) { h.Undated = append(h.Undated, Undated{}) }},

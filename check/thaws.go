@@ -137,9 +137,13 @@ func (s *Scene) payDated(rng *rand.Rand, o *Owner, device string) bool {
 func (s *Scene) payUndated(rng *rand.Rand, o *Owner, device, id string) bool {
 	i := intend("wallet", id)
 	command := append(s.order(o, i, device), "--id", i.Key)
-	first := Command{What: "undated", Key: i.Key}
-	s.lantern(&first, comeback, command...)
-	record.Add(first)
+	var first Command
+	await(3*comeback, func() bool { // No answer is not a refusal.
+		first = Command{What: "undated", Key: i.Key}
+		s.lantern(&first, comeback, command...)
+		record.Add(first)
+		return first.Code != "unanswered"
+	})
 	if after, read := s.ReadLane(o.Address, 0); read {
 		record.Add(Undated{first, i.Amount, after.Held})
 	}

@@ -20,7 +20,7 @@ Each was changed to follow a fix or to end a flake, and nobody went back to it.
 | Three tests of overload | Those whose limits had been raised were put back at the time. Those that went with the gateway's old refusals are **still weaker:** a client that overloads the network now waits by design. |
 | `thaw.test.ts` | **Still weaker.** Its 10 s was a bound on the wall clock, which a busy machine broke. |
 | Z194's ten tries | **Still weaker.** In turn they took 220 s. |
-| The outside check's `thaw` | **Still weaker.** The old act demanded what D47 forbids. `unanswered` still passes for the refusal. |
+| The outside check's `thaw` | `unanswered` no longer passes for the refusal: the command is repeated, and must say `unsure`. The rest cannot come back, since the old act demanded what D47 forbids. |
 
 ## What it cost
 
