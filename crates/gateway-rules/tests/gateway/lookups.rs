@@ -59,6 +59,18 @@ fn no_answer_is_final_until_the_archive_has_given_its_own() {
 }
 
 #[test]
+fn while_an_archive_restarts_a_lookup_makes_no_later_answer_final() {
+    let (mut world, paid) = archived();
+    world.cast(3..4, Role::Dark);
+    set_links(&mut world, 0..1, 3..4, false);
+    assert_eq!(look_up(&mut world, paid), Err(Code::Unavailable));
+    world.submit(0, 1, vec![paid]);
+    world.run(60_000);
+    assert_eq!(world.codes(), [Code::ReceiptExpired]);
+    assert!(world.unconfirmed[0].1.is_out_of_reach());
+}
+
+#[test]
 fn a_validator_that_has_long_gone_is_not_waited_for() {
     let (mut world, paid) = archived();
     world.cast(3..4, Role::Dark);
