@@ -61,4 +61,4 @@ only `holders` got past that check under libFuzzer.
 ## Not fuzzed
 
 What a holder does with a well-signed hostile message, since each step costs a hash of its passphrase. What the merchant and the indexer read from their own databases, and the bodies of the merchant's API.
-A shop's published keys. Nor are TLS and framing, the HTTP server, configuration and key files, the gateway's rules, and the TypeScript SDK.
+A shop's published keys. Nor are TLS, the HTTP server, the gateway's rules, and the TypeScript SDK. Frames, settings and validators' key files [now are](../bugs/U67-parsers-that-were-not-fuzzed.md).
