@@ -33,6 +33,8 @@
 mod copies;
 mod denials;
 mod rivals;
+#[cfg(test)]
+mod tests;
 
 use crate::{
     Record, Safety, WallTime,
