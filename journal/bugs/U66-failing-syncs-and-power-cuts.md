@@ -30,4 +30,4 @@ About 10 s of tests.
 
 ## Tests
 
-`crates/cli/tests/failing_syncs.rs`, and `a_sync_that_fails_gives_no_vote_and_loses_no_earlier_one`.
+`crates/cli/tests/failing_syncs.rs`, and `a_sync_that_fails_gives_no_vote_and_loses_no_earlier_one`. All three fail if the failed syncs are reported as good.

@@ -18,7 +18,7 @@ These read a socket or a file, where the older targets take bytes.
 | `settings` | A validator's, a gateway's or a shop's settings, or `peers.toml`, can be written back, and then read the same. |
 | `key_file` | Naming an anchor keeps the key. If it fails, the old anchor stays. |
 
-CI gives each 1,500 seeded mutations, which found nothing.
+CI gives each 1,500 seeded mutations, which found nothing. Nor did a minute each of libFuzzer, on busy cores and from fewer seeds: 14,951, 89,773 and 32,710 inputs. That is shallow, and no bug was planted to try these targets.
 
 ## What is left
 

@@ -21,4 +21,4 @@ Nothing.
 
 ## Tests
 
-`check/thaws_test.go`.
+`check/thaws_test.go`. `scripts/test-promises` then passed once. We did not force the race on real processes.
