@@ -116,7 +116,8 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     }
     let hangups = args.command.is_none().then(Hangups::catch).transpose()?;
     let mut config = Config::load(&args.config)?;
-    let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
+    let network = NetworkFolder::load_genesis(&config.network)?;
+    let peers = NetworkFolder::load_peers(&config.network)?;
     // A gateway puts many recipients in one read, so their proofs have the same signatures.
     let network = Arc::new(network.with_signature_cache(1 << 16));
     let client = client(&mut config, &network, peers)?;
@@ -155,7 +156,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let running = merchant.clone();
     let reload = move || -> Result<()> {
         let mut config = Config::load(&args.config)?;
-        let peers = NetworkFolder::reload(&config.network, &network)?;
+        anyhow::ensure!(
+            NetworkFolder::load_genesis(&config.network)?.id() == network.id(),
+            "{}: this is now another network's folder",
+            config.network.display()
+        );
+        let peers = NetworkFolder::load_peers(&config.network)?;
         let client = self::client(&mut config, &network, peers)?;
         Ok(running.reload(config, client)?)
     };
@@ -297,7 +303,7 @@ impl Init {
             config.opening_balance = credited;
             return Ok(());
         }
-        let NetworkFolder { network, peers } = self.folder.load()?;
+        let (network, peers) = (self.folder.genesis()?, self.folder.peers()?);
         let has_log = Merchant::has_send_log(&config.clone().kept_at(path), &network).await?;
         ensure!(
             !(has_log && self.first_service),
@@ -376,8 +382,10 @@ impl Init {
             .create_new(true)
             .mode(0o600)
             .open(path);
-        file.and_then(|file| write_durably(file, path, &text))
-            .with_context(|| cannot_write(path))?;
+        file.and_then(|file| {
+            write_durably(file, path, &text).inspect_err(|_| _ = std::fs::remove_file(path))
+        })
+        .with_context(|| cannot_write(path))?;
         if !goes_on && let Err(error) = Merchant::begin_send_log(&config, &network).await {
             std::fs::remove_file(path)?;
             return Err(error.into());

@@ -7,7 +7,8 @@ use std::{error::Error, path::Path};
 
 /// Running this twice pays once.
 pub async fn pay(network: &Path, wallet: &Path, shop: Address) -> Result<(), Box<dyn Error>> {
-    let NetworkFolder { network, peers } = NetworkFolder::load(network)?;
+    let peers = NetworkFolder::load_peers(network)?;
+    let network = NetworkFolder::load_genesis(network)?;
     let amount = parse_amount("12.50", network.genesis().decimals)?;
     let client = Client::new(network, &peers.gateways)?;
 

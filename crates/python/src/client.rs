@@ -98,9 +98,9 @@ impl Client {
         timeout: f64,
     ) -> PyResult<Self> {
         // With gateways given, the folder need hold only the genesis.
-        let peers = match py.detach(|| NetworkFolder::load(&network.folder)) {
+        let peers = match py.detach(|| NetworkFolder::load_peers(&network.folder)) {
             Err(error) if gateways.is_none() => return Err(invalid(error)),
-            folder => folder.map(|folder| folder.peers).unwrap_or_default(),
+            peers => peers.unwrap_or_default(),
         };
         let gateways = gateways.unwrap_or(peers.gateways);
         let mut client = client::Client::new(network.inner.clone(), &gateways).map_err(failed)?;

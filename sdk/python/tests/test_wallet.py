@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-from conftest import new_address, new_localnet
+from conftest import lantern, new_address, new_localnet
 
 from lantern_pay import Client, Network, Payment, Wallet, address_of, create_wallet, errors, generate_phrase
 
@@ -317,3 +317,13 @@ def test_where_no_account_can_thaw_a_recipient_must_be_shown_not_to_be_frozen(tm
                 pay(hurried, name)
             pay(blind.even_if_frozen(), name)
         assert client.balance(shop).amount == 400
+
+
+def test_a_folder_that_lists_no_validator_serves(tmp_path, localnet, faucet):
+    """Bug Z1829. `lantern join` makes such a folder."""
+    gateways = tomllib.loads((localnet / "network/peers.toml").read_text())["gateways"]
+    (tmp_path / "peers.toml").write_text(f"validators = []\ngateways = {json.dumps(gateways)}")
+    (tmp_path / "genesis.json").write_text((localnet / "network/genesis.json").read_text())
+    assert Client(Network(tmp_path), timeout=120).balance(faucet.address).amount > 0
+    create_wallet(tmp_path / "hot", generate_phrase(), passphrase=None)
+    lantern("merchant", "init", "--name=Harbor", "--wallet=hot", "--timeout=120", "--network=.", cwd=tmp_path)

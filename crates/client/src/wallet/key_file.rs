@@ -73,7 +73,7 @@ impl KeyFile {
             account,
             secret,
         };
-        match file.write(folder) {
+        match file.write(folder, |holder| File::open(holder)?.sync_all()) {
             Ok(()) => Ok(file),
             Err(_) if folder.join(NAME).exists() => Err(Error::WalletExists(folder.into())),
             Err(error) => Err(Error::File(folder.into(), error)),
@@ -81,7 +81,7 @@ impl KeyFile {
     }
 
     /// The key appears whole or not at all, readable by its owner alone, and is on disk on return.
-    fn write(&self, folder: &Path) -> io::Result<()> {
+    fn write(&self, folder: &Path, sync: fn(&Path) -> io::Result<()>) -> io::Result<()> {
         let folder = &std::path::absolute(folder)?;
         let new_folders = folder
             .ancestors()
@@ -98,10 +98,9 @@ impl KeyFile {
         draft.persist_noclobber(folder.join(NAME))?;
 
         // A name lasts only once the folder that holds it is synced, and that goes for new folders' names too.
-        folder
-            .ancestors()
-            .take(new_folders + 1)
-            .try_for_each(|holder| File::open(holder)?.sync_all())
+        let mut holders = folder.ancestors().take(new_folders + 1);
+        // Nobody has been shown this key's phrase or address, and it would stand in the way of another try.
+        (holders.try_for_each(sync)).inspect_err(|_| _ = fs::remove_file(folder.join(NAME)))
     }
 
     /// Reads the key file in `folder`.
@@ -148,4 +147,16 @@ impl KeyFile {
             .then_some(key)
             .ok_or(Error::Damaged(NAME.into()))
     }
+}
+
+/// Bug Z1827.
+#[test]
+fn a_key_whose_folder_cannot_be_synced_is_not_left_there() {
+    let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let create = |folder| KeyFile::create(folder, &Phrase::generate(), 0, None).unwrap();
+    let failing = |_: &Path| Err(io::Error::other("the disk failed"));
+    create(first.path())
+        .write(second.path(), failing)
+        .unwrap_err();
+    create(second.path());
 }
