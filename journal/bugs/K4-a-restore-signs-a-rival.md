@@ -47,3 +47,5 @@ A first payment that stayed pending was sent again through the gateways. `a_gate
 `lantern thaw --lost-device` rules the hidden transfer out beforehand. A network that was founded before lanes still freezes.
 The test that was expected to fail is now `a_transfer_that_a_gateway_sits_on_costs_a_restored_wallet_no_more_than_its_amount`.
 `where_no_account_can_thaw_a_transfer_that_a_gateway_sat_on_freezes_one_until_a_rival_wins` shows the older network: the wallet gives the proof, signs nothing more, and goes on if a rival wins.
+
+That money may be held is still open. `a_rival_that_a_wallet_could_not_see_holds_no_money`, in `crates/client/tests/sdk/thawing.rs`, is expected to fail.

@@ -13,3 +13,7 @@ The file is now in `/dev/shm`, which must be a tmpfs. The cost: a holder needs L
 ## Tests
 
 `a_disk_that_goes_back_brings_back_no_nonce`, in which a link stands for the image.
+
+## What is left
+
+A snapshot of the whole machine, taken between a holder's two visits, has the same state as one that must sign. So it signs whichever request it is then shown, with the nonce that it has committed to. Only state outside the machine, or another signing scheme, could prevent that. No test shows it.

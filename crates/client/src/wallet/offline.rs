@@ -295,6 +295,9 @@ impl OfflineWallet {
                     "this wallet has already paid that order by its link",
                 ));
             }
+            if let Some(grounds) = &draft.thaw {
+                grounds.check_no_skip(&books, &transfer, counters.next)?;
+            }
             let may_be_order = draft.thaw.is_none() && transfer.reference != Reference::default();
             if may_be_order && !self.not_paid_before {
                 history::check(&books, draft, draft.debited(&self.network, &counters))?;

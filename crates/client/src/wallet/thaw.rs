@@ -110,6 +110,12 @@ impl Wallet {
             let transfer = match wallet.plan(rows.top, wish, stuck.map(|it| it.0)).await? {
                 Step::Pay => break,
                 Step::Finish(transfer) | Step::Open(transfer) => transfer,
+                Step::Unfunded { lacking }
+                    if wallet.plan(rows.top, Wish::default(), None).await? == Step::Pay =>
+                {
+                    let spare = self.client.rules(self.address()).spare(&rows.top);
+                    return Err(lane_unfunded(self.client.network(), spare, lacking));
+                }
                 stopped => return Err(self.cannot_open(stopped, rows.top).await?),
             };
 
@@ -362,6 +368,13 @@ impl Wallet {
             ),
         })
     }
+}
+
+/// Why an account with `spare` cannot open a lane.
+pub(super) fn lane_unfunded(network: &Network, spare: u128, lacking: u128) -> Error {
+    let [needed, available] =
+        [spare.saturating_add(lacking), spare].map(|it| format_money(it, network));
+    Error::InsufficientFunds { needed, available }
 }
 
 /// Two known rivals for the first slot of `top`, or a later one, that has them.

@@ -4,7 +4,7 @@ use crate::{
     fake::{Contests, FUNDS, Manner::*, RESERVE},
     wallet::{Scene, payment},
 };
-use lantern_client::{Error, Fate, Payment, Thaw, Wallet};
+use lantern_client::{Error, Fate, OfflineWallet, Payment, Thaw, Wallet};
 use lantern_protocol::{SignedTransfer, Transfer, api::Code};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -298,4 +298,62 @@ async fn thaws_if_killed_after(requests: usize) -> bool {
 async fn a_wallet_that_is_killed_at_any_step_of_a_thaw_signs_no_slot_and_pays_no_id_twice() {
     let runs = futures_util::future::join_all((1..50).map(thaws_if_killed_after)).await;
     assert!(runs[0] && runs.contains(&false), "not every step was tried");
+}
+
+/// Bug Z1830.
+#[tokio::test]
+async fn an_offline_folder_skips_only_a_lane_that_has_been_tried() {
+    let scene = Scene::thawing();
+    let client = scene.fake.client(&[Honest]).await;
+    let mut cold = OfflineWallet::open(scene.folder.path(), scene.fake.network.clone()).unwrap();
+    for (lane, is_signed) in [(3, false), (1, true), (3, false), (2, true)] {
+        let draft = client.draft_thaw(scene.fake.sender, Some(lane)).await;
+        let signed = cold.sign(&draft.unwrap().unwrap(), "");
+        assert_eq!(signed.is_ok(), is_signed, "{lane}: {signed:?}");
+    }
+}
+
+/// Bug Z1831.
+#[tokio::test]
+async fn an_account_that_cannot_afford_a_lane_is_not_called_frozen() {
+    let scene = Scene::thawing();
+    let wallet = scene.open(&[Honest]).await;
+    wallet
+        .pay(payment(FUNDS - RESERVE - 1, "all"))
+        .await
+        .unwrap();
+    let lost = Thaw {
+        after_lost_device: true,
+        again: false,
+    };
+    assert_eq!(
+        wallet.thaw(lost).await.unwrap_err().code(),
+        "insufficient_funds"
+    );
+}
+
+/// Bugs K4 and W27. The rival is a lost device's, or a far one's, and no look shows it in time.
+#[tokio::test]
+#[should_panic(expected = "money is held")]
+async fn a_rival_that_a_wallet_could_not_see_holds_no_money() {
+    let scene = Scene::thawing();
+    let wallet = scene.open(&[Honest]).await;
+    wallet.sign(&[payment(100, "tea")]).await.unwrap();
+    scene.fake.ledger().locks = vec![scene.elsewhere(0, 300)];
+    scene.fake.ledger().contests = Contests::Deadlock;
+    _ = wallet.pay(payment(100, "tea")).await;
+    let holds = wallet.thaw(Thaw::default()).await.unwrap();
+    assert!(holds.is_empty(), "money is held");
+}
+
+/// Bug U12. A gateway lets half of the validators lock a transfer before they see the opening that was to rule it out.
+#[tokio::test]
+#[should_panic(expected = "it was not ruled out")]
+async fn an_opening_rules_out_a_transfer_that_races_it() {
+    let scene = Scene::thawing();
+    let client = scene.fake.client(&[Honest]).await;
+    let draft = client.draft_thaw(scene.fake.sender, Some(1)).await;
+    let opening = scene.sign(draft.unwrap().unwrap().transfer);
+    scene.fake.ledger().locks = vec![scene.elsewhere(0, 300)];
+    client.pay(&opening).await.expect("it was not ruled out");
 }

@@ -7,8 +7,7 @@ use super::{Draft, Proof};
 use crate::{
     Client, Error, Rows,
     client::{agreed_row, new_query},
-    format_money,
-    wallet::pending::held,
+    wallet::{outbox::Transaction, pending::held, thaw::lane_unfunded},
 };
 use lantern_protocol::{
     Address, Lane, LaneCounters, LaneProof, Network, SignedTransfer, Transfer, Verify as _,
@@ -32,6 +31,26 @@ fn known(shown: &[SignedTransfer]) -> Known {
 }
 
 impl Grounds {
+    /// Fails if `opening` skips a lane above the slot `next` that nobody has tried. Its base would leave room for that lane's
+    /// opening, and a transfer that was given up could be paid from there.
+    pub fn check_no_skip(
+        &self,
+        books: &Transaction<'_>,
+        opening: &Transfer,
+        next: u64,
+    ) -> Result<(), Error> {
+        let known = known(&self.shown);
+        let lanes = (1..opening.lane().number).map(|it| opening.sender.lane(it).first());
+        for first in lanes.filter(|&first| first > next) {
+            if known.at(first).is_empty() && books.by_sequence(first)?.is_none() {
+                return Err(Error::BadDraft(
+                    "the draft skips a lane, which would leave money behind. Draft the first lane that has not been tried",
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Checks that the rules give `transfer`. `proof` has been verified, and gave `read`.
     pub fn check(
         &self,
@@ -69,10 +88,7 @@ fn opening(network: &Network, top: &Row, mut known: Known, least: Lane) -> Resul
             Step::Open(opening) if opening.lane() >= least => return Ok(opening),
             Step::Open(skipped) => known.insert(skipped),
             Step::Unfunded { lacking } => {
-                let spare = rules.spare(top);
-                let [needed, available] =
-                    [spare.saturating_add(lacking), spare].map(|it| format_money(it, network));
-                return Err(Error::InsufficientFunds { needed, available });
+                return Err(lane_unfunded(network, rules.spare(top), lacking));
             }
             _ => {
                 return Err(Error::BadDraft(
