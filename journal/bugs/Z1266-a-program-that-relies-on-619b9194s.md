@@ -13,3 +13,5 @@
 **Cost.** Nothing.
 
 **What is left.** A program that was written for `619b9194` must make the same change, as the changelog says. To cancel for it would bring F35 back.
+
+**Test.** The one marked Z1266, in `sdk/typescript/test/old-store.test.ts`, shows that.

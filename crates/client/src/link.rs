@@ -85,6 +85,8 @@ impl PaymentLink {
         let (address, query) = rest.split_once('?').unwrap_or((rest, ""));
         let mut parameters = BTreeMap::new();
         for (name, value) in form_urlencoded::parse(query.as_bytes()).into_owned() {
+            // A scanner may give capitals, and a web page's source has `&amp;`.
+            let name = after(&name, "amp;").unwrap_or(&name).to_ascii_lowercase();
             // A repeated parameter is refused. Otherwise two wallets might take different copies,
             // and read different amounts from one link.
             if parameters.insert(name.clone(), value).is_some() {

@@ -111,7 +111,11 @@ impl Ignored {
 
 /// Checks a line of the title.
 pub fn check_title(text: &str, money: Money<'_>) -> Result<()> {
-    for code in words(text).filter(|word| is_a_currency(word)) {
+    let is_a_unit =
+        |word: &&str| is_a_currency(&word.to_uppercase()) || word.eq_ignore_ascii_case("cents");
+    let signs = [('€', "EUR"), ('£', "GBP"), ('₹', "INR")].into_iter();
+    let signs = signs.filter_map(|(sign, code)| text.contains(sign).then_some(code));
+    for code in words(text).filter(is_a_unit).chain(signs) {
         ensure!(
             code.eq_ignore_ascii_case(money.asset),
             "the title names {code}, which is not the name of this network's money; convert the amounts, or delete this line"

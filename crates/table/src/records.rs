@@ -5,7 +5,7 @@ use anyhow::{Result, bail, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
 use std::{
     borrow::Cow,
-    io::{Cursor, Read},
+    io::{Chain, Cursor, Read},
 };
 
 /// The table must begin within this many bytes.
@@ -22,7 +22,8 @@ pub enum Beginning {
 
 /// The records from the first row on.
 pub struct Records<'a> {
-    reader: Reader<Box<dyn Read + 'a>>,
+    /// Its last part is an empty line, which a record takes in only if a quotation mark is still open.
+    reader: Reader<Chain<Box<dyn Read + 'a>, &'static [u8]>>,
     pub separator: u8,
     /// The lines above the heading, each with its number.
     pub title: Vec<(u64, String)>,
@@ -92,7 +93,7 @@ impl<'a> Records<'a> {
             .flexible(true)
             .delimiter(separator)
             .terminator(Terminator::Any(b'\n'))
-            .from_reader(text);
+            .from_reader(text.chain(&b"\n"[..]));
         Self {
             reader,
             separator,
@@ -102,9 +103,16 @@ impl<'a> Records<'a> {
     }
 
     /// Reads the next record, and returns the line on which it ends.
-    pub fn next(&mut self, record: &mut ByteRecord) -> csv::Result<Option<u64>> {
+    pub fn next(&mut self, record: &mut ByteRecord) -> Result<Option<u64>> {
+        let first = self.reader.position().line();
         let is_read = self.reader.read_byte_record(record)?;
-        Ok(is_read.then(|| self.reader.position().line() - 1))
+        let is_open = is_read && self.reader.get_ref().get_ref().1.is_empty();
+        // One that hides rows gets a message that names its column.
+        ensure!(
+            !is_open || mentions_an_address(&cell(record, record.len() - 1)),
+            "line {first}: a quotation mark is not closed, so the file may have been cut short"
+        );
+        Ok(is_read.then(|| self.reader.position().line() - 1 - u64::from(is_open)))
     }
 }
 

@@ -298,3 +298,24 @@ fn a_doubt_in_a_title_in_an_inner_column_or_before_any_currencys_name_is_refused
         assert!(refusal.contains(words), "{refusal}");
     }
 }
+
+/// Bug Z1826.
+#[test]
+fn a_file_that_breaks_off_or_has_another_unit_in_its_title_is_refused() {
+    for (text, words) in [
+        ("address,amount\nANN,\"1,25", "not closed"),
+        ("All amounts in cents\naddress,amount\nANN,125", "title"),
+        ("Amounts in €\naddress,amount\nANN,125", "title"),
+        ("Currency: eur\naddress,amount\nANN,125", "title"),
+    ] {
+        assert!(payments(text).unwrap_err().contains(words), "{text}");
+    }
+    assert_eq!(payments("ANN,12.50\nBOB,\"1,234.56\""), Ok(clean()));
+}
+
+/// What is left of bug Z1826.
+#[test]
+#[should_panic(expected = "it was read")]
+fn an_amount_that_goes_on_after_its_quotation_marks_is_refused() {
+    payments("ANN,\"12\"50").expect_err("it was read");
+}

@@ -30,7 +30,9 @@ export function parseLink(network: Network, input: string): Link {
   const percent = (text: string) => bytesToHex(utf8ToBytes(text)).replace(/../g, "%$&");
   const parameters = new URLSearchParams(`&${query.replace(/[^\0-\x7f]+/g, percent)}`);
   const field = (name: string, form: RegExp) => {
-    const [value, repeat] = parameters.getAll(name);
+    // A scanner may give capitals, and a web page's source has `&amp;`.
+    const spelling = new RegExp(`^(amp;)?${name}$`, "i");
+    const [value, repeat] = [...parameters].filter(([it]) => spelling.test(it)).map(([, it]) => it);
     if (repeat !== undefined || (value !== undefined && !form.test(value))) throw new LanternError("link");
     return value;
   };

@@ -81,6 +81,16 @@ describe("the browser wallet", { concurrency: 3 }, () => {
     assert.equal((await page.getByRole("listitem").allTextContents()).join(" "), phrase);
   });
 
+  test("a replaced wallet's phrase is not left under its key (Z1905)", async (t) => {
+    const { url, page } = await setUp(t);
+    await page.goto(url);
+    const name = `lantern-pay/${alice.address}/backup`;
+    await page.evaluate((name) => localStorage.setItem(name, "00"), name);
+    await create(page);
+    await balance(page, "0.00");
+    assert.equal(await page.evaluate((name) => localStorage.getItem(name), name), null);
+  });
+
   test("checks the owner's copy of the phrase, and shows it again only for the passphrase", async (t) => {
     const { url, page } = await setUp(t);
     await page.goto(url);

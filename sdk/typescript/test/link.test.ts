@@ -96,3 +96,10 @@ test("odd spellings are read as the Rust SDK reads them", () => {
   assert.deepEqual(read("?amount=1&label=Tea\n"), { recipient, label: "Tea" });
   assert.equal(read("label=%C3%A9%20%١20").label, "é %١20");
 });
+
+test("a link keeps its terms in capitals, and as a web page's source has it (Z1825)", () => {
+  const link = { recipient, amount: 5n, reference: "ab".repeat(16), expires: 1 };
+  const text = formatLink(network, link);
+  for (const changed of [text.toUpperCase(), text.replaceAll("&", "&amp;")])
+    assert.deepEqual(parseLink(network, changed), link);
+});

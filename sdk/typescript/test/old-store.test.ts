@@ -65,3 +65,12 @@ test("what it cancelled may have been a deposit, so one more like it is not said
   assert.equal("order" in cancelled && cancelled.order, "unsure");
   await assert.rejects(wallet.cancel(cancelled.transfer), { code: "unsure" });
 });
+
+test("expected to fail: a program that begins with sync goes on after an expired payment (Z1266)", async (t) => {
+  const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
+  const claim = { ...order(1), amount: "1", sender: alice.address, sequence: 0 };
+  const terms = { madeAt: 1, till: { unaskedUntil: 1, expires: 1 } };
+  await store.create(`${network.id}/${alice.address}/transfers`, "0", { ...claim, ...terms });
+  const client = new Client(network, [await gateway(t, ledger)], { timeoutMs: 120_000 });
+  await assert.rejects(new Wallet(client, alice, store).sync(), /until you cancel it/);
+});

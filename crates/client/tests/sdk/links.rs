@@ -25,6 +25,15 @@ fn a_link_survives_the_round_trip_on_its_own_network_alone() {
     );
     assert!(link.has_expired());
 
+    // Bug Z1825.
+    for changed in [uri.to_uppercase(), uri.replace('&', "&amp;")] {
+        let read = PaymentLink::parse(&changed, &network).unwrap();
+        assert_eq!(
+            (read.reference, read.expires),
+            (link.reference, link.expires)
+        );
+    }
+
     let other = Network::new(Genesis {
         epoch: 1,
         ..genesis()

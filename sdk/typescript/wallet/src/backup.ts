@@ -19,7 +19,12 @@ const checkedName = (address: Address) => `lantern-pay/${address}/checked`;
 export async function sealPhrase(address: Address, phrase: string, passphrase: string): Promise<() => void> {
   const words = phrase.trim().toLowerCase().split(/\s+/).join(" ");
   const sealed = await sealBytes(address, utf8ToBytes(words), passphrase);
-  return () => localStorage.setItem(sealedName(address), JSON.stringify(sealed));
+  return () => {
+    localStorage.setItem(sealedName(address), JSON.stringify(sealed));
+    // No screen can show a replaced wallet's phrase, and its key alone may open that.
+    for (const name of Object.keys(localStorage))
+      if (/^lantern-pay\/\w+\/backup$/.test(name)) localStorage.removeItem(name);
+  };
 }
 
 /** Moves under the passphrase a phrase that an earlier release stored under a secret of the key. */
@@ -30,7 +35,6 @@ export async function resealPhrase(key: Key, passphrase: string): Promise<void> 
   const secret = sha256(hexToBytes(key.sign("lantern/browser-wallet/backup", new Uint8Array())));
   const words = managedNonce(xchacha20poly1305)(secret).decrypt(hexToBytes(old));
   (await sealPhrase(key.address, new TextDecoder().decode(words), passphrase))();
-  localStorage.removeItem(name);
 }
 
 export const isChecked = (address: Address): boolean => localStorage.getItem(checkedName(address)) !== null;
