@@ -1,6 +1,6 @@
 //! Catching a validator that signs two transfers for one slot.
 //!
-//! The gateway keeps the votes that it saw for transfers that met a conflict. If it later sees votes for
+//! The gateway keeps the votes that it saw for transfers that met a conflict, or that a quorum refused. If it later sees votes for
 //! another transfer in the same slot, whoever is in both sets has signed twice.
 
 use super::{Effect, context::Context, tuning::evidence as tuning};

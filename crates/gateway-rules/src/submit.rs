@@ -487,12 +487,14 @@ impl Submit {
             let FailedRun {
                 slot,
                 leaf,
+                refused,
                 verdict,
                 ..
             } = failed;
 
-            // The slot may have gone to another transfer, so these votes could later prove a double vote.
-            if verdict.failure.proof.is_some() || !verdict.settled.is_empty() {
+            // The slot may go to another transfer, so these votes could later prove a double vote.
+            let is_outvoted = refused.contains(&leaf) && !verdict.behind.is_empty();
+            if verdict.failure.proof.is_some() || !verdict.settled.is_empty() || is_outvoted {
                 let votes = Receipt {
                     inclusion: builder.inclusion(leaf),
                     certificate: round.tally.support(leaf),

@@ -362,11 +362,18 @@ impl Sender {
         }
 
         if verdict.is_senders_fault && stall.charged.is_none() {
-            let client = self.transfers[0].client;
-            if !context.clients.stall(now, client, failed.uncovered) {
+            // Anyone can put a replay in front, and have no room left. So whoever waits for the last transfer can stand in.
+            let first = self.transfers[0].client;
+            let last = self.transfers.back().expect("it is never empty");
+            let others = (last.tickets.iter())
+                .filter(|&&(_, client)| client != first && !verdict.settled.is_empty())
+                .map(|&(_, client)| (client, 1));
+            let mut payers = [(first, failed.uncovered)].into_iter().chain(others);
+            stall.charged =
+                payers.find(|&(client, count)| context.clients.stall(now, client, count));
+            if stall.charged.is_none() {
                 return Some(stall.failure.clone());
             }
-            stall.charged = Some((client, failed.uncovered));
         }
 
         // More than `f` locks on another transfer leave this one no quorum, unless it has one already.

@@ -525,3 +525,41 @@ fn a_stall_does_not_use_up_the_wait_for_a_predecessor() {
         assert_eq!((world.confirmed.len(), world.codes()), (2, vec![]));
     }
 }
+
+/// Bug Z1807. Two unfunded runs use up the stranger's room for stalled transfers.
+#[test]
+fn a_replay_by_a_stranger_with_no_room_does_not_drop_the_payers_new_transfer() {
+    let mut world = World::new(4, 100);
+    let [old, new] = [0, 1].map(|sequence| world.transfer(1, sequence, 2, 1));
+    world.submit(0, 1, vec![old]);
+    world.run(1_000);
+    world
+        .validators
+        .iter_mut()
+        .for_each(|it| it.remembers = false);
+    for from in [8, 9] {
+        let run = (0..4_096).map(|sequence| world.transfer(from, sequence, 2, 1 << 40));
+        world.submit(0, 2, run.collect());
+    }
+    world.run(500);
+
+    let transfers = vec![old].verified(&world.network).unwrap();
+    let now = world.time();
+    world.gateways[0].submit(now, 2, 2, now.steady, &transfers);
+    world.submit(0, 1, vec![new]);
+    world.run(2_000);
+    assert_eq!(world.confirmed.last().unwrap().0, new.transfer);
+}
+
+/// Bug Z1809.
+#[test]
+fn a_validator_that_signs_an_unfunded_transfer_and_then_its_rival_is_caught() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::SignsAnything);
+    for amount in [1 << 40, 1] {
+        world.submit(0, 1, vec![world.transfer(1, 0, 2, amount)]);
+        world.run(5_000);
+    }
+    let is_proof = |it: &Effect| matches!(it, Effect::Caught(proof) if proof.voter == 0);
+    assert!(world.effects.iter().any(is_proof));
+}
