@@ -36,7 +36,7 @@ mod sums;
 mod vouches;
 
 use super::{
-    Client, Cursor, Effect, Ticket,
+    Client, Cursor, Effect, Failure, Ticket,
     context::{Context, RequestId},
     reads::Reads,
     tuning::{cost, feed as tuning, quorum_calls::CALLER_TIMEOUT},
@@ -96,16 +96,14 @@ impl Feed {
     ) {
         accounts.sort_unstable();
         accounts.dedup();
-        let has_token = context.settings.weights.contains_key(&client);
         let mut named = cursor.iter().flat_map(|cursor| &cursor.places);
         let admitted =
             if named.any(|(validator, _)| context.network.committee().key(*validator).is_none()) {
                 Err(Code::Invalid.into())
-            } else if !self.room.fits(client, has_token, accounts.len()) {
-                Err(Code::Overloaded.into())
             } else {
                 let cost = cost::WHOLE_COMMITTEE + accounts.len() as u64 / cost::LISTED;
-                context.clients.charge(context.now, client, cost)
+                (context.clients.charge(context.now, client, cost))
+                    .and_then(|()| self.make_room(context, client, accounts.len()))
             };
         if let Err(failure) = admitted {
             return context.answer(ticket, Err(failure));
@@ -121,6 +119,31 @@ impl Feed {
             self.waiting.insert(ticket, (client, accounts, until));
         } else {
             self.start(context, client, ticket, accounts, cursor);
+        }
+    }
+
+    /// Ends the longest lists of much heavier strangers, until so many more `accounts` of `client` fit.
+    fn make_room(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        accounts: usize,
+    ) -> Result<(), Failure> {
+        loop {
+            let has_token = |client: &Client| context.settings.weights.contains_key(client);
+            if self.room.fits(client, has_token(&client), accounts) {
+                return Ok(());
+            }
+            let heaviest = self
+                .room
+                .heaviest(client, accounts, has_token)
+                .ok_or(Code::Overloaded)?;
+            let ticket = self
+                .subscribers
+                .longest_list(heaviest)
+                .ok_or(Code::Overloaded)?;
+            self.unsubscribe(ticket);
+            context.answer(ticket, Err(Code::Overloaded.into()));
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A server shares out subscriptions, but a few feeds of many accounts could fill a poll. So strangers' lists stop when it
 //! is half full, and those of clients with tokens at three quarters. A stranger may also hold only as much as it leaves free.
+//! A list that does not fit takes the room of a stranger that has far more.
 
 use crate::Client;
 use lantern_protocol::wire::MAX_NOTICED;
@@ -22,6 +23,19 @@ impl Room {
             _ if has_token => taken <= MAX_NOTICED / 4 * 3,
             _ => taken + own <= MAX_NOTICED / 2,
         }
+    }
+
+    /// The stranger that holds most, if that is over twice what `client` would. So two never take room back and forth.
+    pub fn heaviest(
+        &self,
+        client: Client,
+        accounts: usize,
+        has_token: impl Fn(&Client) -> bool,
+    ) -> Option<Client> {
+        let own = self.by_client.get(&client).unwrap_or(&0) + accounts;
+        let strangers = self.by_client.iter().filter(|(other, _)| !has_token(other));
+        let (&heaviest, &held) = strangers.max_by_key(|(_, held)| **held)?;
+        (held > 2 * own).then_some(heaviest)
     }
 
     pub fn take(&mut self, client: Client, accounts: usize) {

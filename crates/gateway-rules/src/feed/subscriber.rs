@@ -147,6 +147,13 @@ impl Subscribers {
         self.all.keys().copied()
     }
 
+    /// The subscription of `client` with most accounts, if that is more than one.
+    pub fn longest_list(&self, client: Client) -> Option<Ticket> {
+        let lists =
+            (self.all.iter()).filter(|(_, it)| it.client == client && it.accounts.len() > 1);
+        Some(*lists.max_by_key(|(_, it)| it.accounts.len())?.0)
+    }
+
     pub fn insert(
         &mut self,
         context: &Context,

@@ -1780,3 +1780,25 @@ fn nothing_is_called_missing_while_an_archive_may_yet_show_it() {
     let gaps = events(&world, 1).filter(|event| event.gap);
     assert_eq!(Vec::from_iter(gaps.map(|event| event.missing)), [0]);
 }
+
+/// Bug Z1808.
+#[test]
+fn idle_lists_keep_out_no_short_one() {
+    let mut world = World::new(4, 20);
+    let list = |count: u16| {
+        let address = |it: u16| lantern_protocol::Address(Digest::of(&[&it.to_le_bytes()]).0);
+        Vec::from_iter((0..count).map(address))
+    };
+    let (now, mut ticket) = (world.time(), 1);
+    for client in 10..26 {
+        for count in (0..170).map(|step| 1_024 >> (step / 17)) {
+            ticket += 1;
+            world.gateways[0].subscribe(now, client, ticket, list(count), None);
+        }
+    }
+    let shops = [list(2), vec![wallet(SHOP).address()]].concat();
+    world.gateways[0].subscribe(now, 1, 1, shops, None);
+    trade(&mut world, 3);
+    world.run(1_000);
+    assert_eq!(amounts(&world, 1).len(), 3);
+}
