@@ -12,13 +12,13 @@ A model found it, as a tester of the gateway's fixes. An owner got a receipt for
 
 ## The fix
 
-A read or a lookup that meets an opening against which nothing is known brings its next try forward, to a second after its last. If that was over 4 s ago, it waits up to 2 s for the new one.
+A read or a lookup that meets an opening against which nothing is known brings its next try forward, to a second after its last. It waits up to 2 s for that try, unless such a wait ended in the last 2 s. At first it waited only if the last try was old, and the tester's script still showed a miss.
 
-**What is left.** While the voter still lags, beside `f` dark validators, reads set their flag `undecided`, and a lookup says `not_found`. To wait for as long would stop an account's reads for good if its opening can never settle. Its holder is not told why it was refused.
+**What is left.** While the voter still lags, and for 2 s more, beside `f` dark validators, reads set their flag `undecided`, and a lookup says `not_found`. To wait for as long would stop an account's reads for good if its opening can never settle. Its holder is not told why it was refused.
 
 ## What it cost
 
-An opening that is stuck is tried once a second while someone asks about it, within the cap for frozen accounts. Its account's first read or lookup after a pause takes 2 s.
+An opening that is stuck is tried once a second while someone asks about it, within the cap for frozen accounts. Its account's reads and lookups take up to 2 s.
 
 ## Tests
 

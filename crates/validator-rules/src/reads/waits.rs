@@ -185,6 +185,8 @@ impl Waits {
                 is_reported: false,
             });
             if let Some(through) = replica.overdue().through(&slot.lane()) {
+                // All of an account's openings are tried at once, so that the waits for them do not add up.
+                replica.retry_opening(slot.lane());
                 replica.hurry(Source::GATEWAYS, slot.lane().slot(through));
             }
         }
@@ -227,7 +229,9 @@ impl Waits {
                         left += 1;
                         continue;
                     }
-                    if replica.retry_opening(slot.lane()) {
+                    if replica.retry_opening(slot.lane())
+                        && replica.now().steady < found_at + FIRST_TRY_OF_FROZEN * 2
+                    {
                         return None;
                     }
                     wait.skipped_through = self.last;

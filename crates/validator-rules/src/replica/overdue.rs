@@ -67,7 +67,7 @@ struct Account {
     due: Option<Instant>,
     tries: u32,
     tried_at: Option<Instant>,
-    /// When a reader last ended a long backoff of its opening.
+    /// When a reader last began to wait for a try of its opening.
     woken_at: Option<Instant>,
     /// Until when its next try was put off for one that was under way, if it was.
     put_off: Option<Instant>,
@@ -323,8 +323,7 @@ impl Overdue {
 
     /// Brings the account's next try forward to `least_wait` after its last. It keeps its line.
     ///
-    /// Returns whether that try is worth waiting for, since the last was long ago. That is true for at most half of the time,
-    /// so no wait is long.
+    /// Returns whether that try is worth waiting for. That is true for at most half of the time, so no wait is long.
     pub(super) fn bring_forward(
         &mut self,
         sender: Lane,
@@ -334,8 +333,7 @@ impl Overdue {
         let Some(account) = self.accounts.get_mut(&sender) else {
             return false;
         };
-        let latest = account.tried_at.max(account.woken_at);
-        if latest.is_some_and(|at| now >= at + least_wait * 4) {
+        if account.woken_at.is_none_or(|at| now >= at + least_wait * 4) {
             account.woken_at = Some(now);
         }
         let is_awaited = account.woken_at.is_some_and(|at| now < at + least_wait * 2);

@@ -64,8 +64,12 @@ impl Machine for CannotDial {
 
 /// The shop's opening is certified and withheld. For 70 s validator 2 refuses it, since it lacks the payment that funds it.
 fn certify_past_a_laggard(catches_up: bool) -> (Cluster, SignedTransfer) {
+    certify_past_a_lag_of(70_000, catches_up)
+}
+
+fn certify_past_a_lag_of(lag: u64, catches_up: bool) -> (Cluster, SignedTransfer) {
     let mut cluster = silent();
-    let until = cluster.time(2).steady + 75_000;
+    let until = cluster.time(2).steady + lag + 5_000;
     cluster.wrap(2, |inner| Box::new(CannotDial(inner, until)));
     let funding = cluster.founding.transfer(ALICE, 0, SHOP, 500);
     let funded = pocket(&mut cluster, &[funding], &[0, 1]);
@@ -74,7 +78,7 @@ fn certify_past_a_laggard(catches_up: bool) -> (Cluster, SignedTransfer) {
     }
     let opening = cluster.founding.opening(SHOP, 1, 35);
     pocket(&mut cluster, &[opening], &[0, 1]);
-    cluster.run(70_000);
+    cluster.run(lag);
     assert_eq!(cluster.account(2, SHOP).balance, RESERVE);
     if catches_up {
         cluster.run(5_000);
@@ -99,8 +103,13 @@ fn a_read_or_a_lookup_ends_the_backoff_of_an_opening() {
 
 #[test]
 fn the_first_read_after_a_voter_has_caught_up_counts_a_certified_opening() {
-    let (mut cluster, _) = certify_past_a_laggard(true);
-    assert!(!read(&mut cluster, SHOP).1, "the read passed over it");
+    for lag in (1..=35).map(|step| 2_000 * step) {
+        let (mut cluster, _) = certify_past_a_lag_of(lag, true);
+        assert!(
+            !read(&mut cluster, SHOP).1,
+            "the read passed over it: {lag}"
+        );
+    }
 }
 
 fn is_denied(cluster: &mut Cluster, opening: SignedTransfer) -> bool {
