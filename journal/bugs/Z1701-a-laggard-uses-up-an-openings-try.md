@@ -16,6 +16,8 @@ A read or a lookup that meets an opening against which nothing is known brings i
 
 **What is left.** While the voter still lags, and for 2 s more, beside `f` dark validators, reads set their flag `undecided`, and a lookup says `not_found`. To wait for as long would stop an account's reads for good if its opening can never settle. Its holder is not told why it was refused.
 
+The 2 s are not always enough. We tried the first read after lags of 2 to 62 s, in steps of 2 s. It counted the opening in 30, and passed over it, flagged, in the last. That was not traced, and has no test.
+
 ## What it cost
 
 An opening that is stuck is tried once a second while someone asks about it, within the cap for frozen accounts. Its account's reads and lookups take up to 2 s.

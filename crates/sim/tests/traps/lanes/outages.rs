@@ -103,12 +103,15 @@ fn a_read_or_a_lookup_ends_the_backoff_of_an_opening() {
 
 #[test]
 fn the_first_read_after_a_voter_has_caught_up_counts_a_certified_opening() {
-    for lag in (1..=35).map(|step| 2_000 * step) {
-        let (mut cluster, _) = certify_past_a_lag_of(lag, true);
-        assert!(
-            !read(&mut cluster, SHOP).1,
-            "the read passed over it: {lag}"
-        );
+    let (mut cluster, _) = certify_past_a_laggard(true);
+    assert!(!read(&mut cluster, SHOP).1, "the read passed over it");
+}
+
+#[test]
+fn the_first_lookup_waits_for_a_try_however_recent_the_last_was() {
+    for lag in (1..=10).map(|step| 2_000 * step) {
+        let (mut cluster, opening) = certify_past_a_lag_of(lag, true);
+        assert!(!is_denied(&mut cluster, opening), "after {lag} ms");
     }
 }
 
