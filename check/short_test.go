@@ -6,24 +6,6 @@ import (
 	"testing"
 )
 
-func TestASealedReceiptProvesItsTransferAndNamesNoVoter(t *testing.T) {
-	var vectors struct {
-		Genesis  struct{ JSON Genesis }
-		Receipts []struct{ JSON Receipt }
-		Sealed   struct{ JSON Receipt } `json:"sealed_receipt"`
-	}
-	must(json.Unmarshal(need(os.ReadFile("../docs/vectors.json")), &vectors))
-	committee, bundle := NewCommittee(vectors.Genesis.JSON), vectors.Sealed.JSON.bundle()
-	plain, sealed := need(committee.Open(vectors.Receipts[4].JSON.bundle()))[0], need(committee.Open(bundle))[0]
-	if sealed.Transfer != plain.Transfer || len(sealed.Voters) > 0 || len(plain.Voters) != 3 {
-		t.Errorf("it reads %+v from the seal, and %+v from the votes", sealed, plain)
-	}
-	bundle.Certificate.Votes = bundle.Certificate.Votes[:2]
-	if _, err := committee.Open(bundle); err == nil {
-		t.Error("it accepts a seal with no quorum")
-	}
-}
-
 func TestTheTillAgreesWithTheVectors(t *testing.T) {
 	var vectors struct {
 		Genesis struct{ JSON Genesis }

@@ -1,6 +1,6 @@
 # L2: Byzantine validators spoil every checkpoint, until disks fill and nobody votes
 
-> 2027-01-02, `8379158`. **Open.** [The gate](../decisions/the-gate.md) bounds it, but is off until [this list](../decisions/seals-that-are-receipts.md#what-switching-on-still-takes) is done.
+> 2027-01-02, `8379158`. **Open.** [The gate](../decisions/the-gate.md) bounded it, but bred worse bugs, and [was taken out](../decisions/taking-the-gate-out.md).
 
 ## How it showed
 
@@ -47,7 +47,7 @@ Version 4 of the wire has one more reply, which goes only to those who ask for i
 
 ## Tests
 
-[`stocks.rs`](../../crates/sim/tests/stocks/main.rs) plays the four attacks. The two with parts were expected to fail, and now pass. The other two pass with the gate.
+[`stocks.rs`](../../crates/sim/tests/stocks/main.rs) plays the four attacks. The two with parts were expected to fail, and now pass. The other two are expected to fail.
 `an_answer_holds_a_batch_once…` in `traps/parts.rs` shows that an older follower still gets whole entries.
 
 ## The independent attack
@@ -79,6 +79,6 @@ The disks filled, and **no payment was confirmed from 122 s until 343 s**, the f
 
 `spoiled-turns-far` ran once on the same build, beside other tests. All eight turns that were played were spoiled. No payment was confirmed from 155 s to the end of the run, so 146,000 of 300,000 broke P5. Its 1,500 reads kept P8.
 
-**What is left.** `f` validators with a stock of large certified batches can spoil every checkpoint. The disks then fill, and nobody votes until the attack stops. No money is lost. Checkpoints, reads and catching up have no bound under this attack. [The gate](../../docs/design.md#the-gate-and-seals) would bound it, but is off.
+**What is left.** `f` validators with a stock of large certified batches can spoil every checkpoint. The disks then fill, and nobody votes until the attack stops. No money is lost. Checkpoints, reads and catching up have no bound under this attack. The gate would bound it, but is off.
 
 **What a user can do.** Raise `disk_budget_mib` to buy time, and block the attackers' addresses.

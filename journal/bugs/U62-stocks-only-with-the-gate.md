@@ -20,4 +20,4 @@ Under half a minute of tests.
 
 ## Tests
 
-`a_liars_feed_stops_no_checkpoints_without_the_gate`, which is expected to fail.
+`a_liars_feed_of_padded_batches_stops_no_checkpoints`, which is expected to fail.

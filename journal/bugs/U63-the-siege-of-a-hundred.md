@@ -1,6 +1,6 @@
 # U63: The simulator's siege of 100 validators fails
 
-> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.** It was a bug of the gate, which no network ran, and which [was taken out](../decisions/taking-the-gate-out.md) with its tests.
 
 **Who found it.** A model that listed the known bugs of `619b9194`. This page is about the one ignored test that fails.
 
@@ -57,6 +57,6 @@ The siege of 100, unchanged, then gave `!!!!.--!`, with 113 payments, a peak log
 
 **What it cost.** While every class is busy, listed gateways get 12/18 of the processor, where they had 12/17. A peer can keep its own answer unread, and is then not asked.
 
-**Its tests.** `one_entry_a_turn_at_each_validator_stops_no_payment`, in [`siege.rs`](../../crates/sim/tests/stocks/siege.rs), was expected to fail. `a_peers_vote_passes_its_other_answers_and_starves_none` tests the real queue, and `a_peer_is_not_asked_again_until_its_late_answer_has_been_read` the scheduler.
+**Its tests.** `one_entry_a_turn_at_each_validator_stops_no_payment`, in `siege.rs`, was expected to fail. `a_peers_vote_passes_its_other_answers_and_starves_none` tests the real queue, and `a_peer_is_not_asked_again_until_its_late_answer_has_been_read` the scheduler.
 
 **The other ignored tests.** No script ran ten of them. `scripts/long-tests` now does, with the checker's measurement. The model's seven and the checker's were run in a release build, and passed.

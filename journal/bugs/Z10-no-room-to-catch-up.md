@@ -1,6 +1,6 @@
 # Z10: Deliveries leave full validators no room to catch up, and the network halts for good
 
-> 2027-01-02, `9a3200f`. **Partly fixed.** [Seals](../decisions/the-gate.md) close the rest, but are off until [this list](../decisions/seals-that-are-receipts.md#what-switching-on-still-takes) is done.
+> 2027-01-02, `9a3200f`. **Partly fixed.** [The gate](../decisions/the-gate.md) closed the rest, but bred worse bugs, and [was taken out](../decisions/taking-the-gate-out.md).
 
 ## How it showed
 
@@ -31,7 +31,7 @@ A receipt that only its holder has cannot be delivered to such a validator until
 
 ## Tests
 
-`traps/over_budget.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `a_stranger_cannot_fill_two_validators…` passes with seals.
+`traps/over_budget.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `a_stranger_cannot_fill_two_validators…` is expected to fail.
 
 ## The independent attack
 

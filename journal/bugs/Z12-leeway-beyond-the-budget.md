@@ -40,7 +40,7 @@ A large budget has a sixteenth less for ordinary use. On a much larger file syst
 
 In `traps/voting_reserve.rs`, `a_large_budget_holds_its_own_voting_reserve` pays until the leeway is spent, with each byte of log standing for many. It fails without the fix. `pruner.rs` has a unit test of the default. No real store of that size was filled.
 `votes_from_the_voting_reserve_keep_within_the_budget` has a small budget, and is expected to fail. The two beside it show that payments go on.
-`settling_for_a_checkpoint_keeps_within_the_budget`, in `traps/over_budget.rs`, reached 191% of its budget. It passes only with [seals](../decisions/the-gate.md), which are off. Its twin without them is expected to fail.
+`settling_for_a_checkpoint_keeps_within_the_budget`, in `traps/over_budget.rs`, reached 191% of its budget. It is expected to fail. It passed with the gate, which [was taken out](../decisions/taking-the-gate-out.md).
 
 ## The independent attack
 

@@ -1,6 +1,6 @@
 # Z1241: A listed gateway fills the disks before the gate shuts
 
-> 2027-01-09, `619b9194`. **Fixed.** No network runs the rule.
+> 2027-01-09, `619b9194`. **Fixed.** It was a bug of the gate, which no network ran, and which [was taken out](../decisions/taking-the-gate-out.md) with its tests.
 
 **Who found it.** A model, in the simulator, playing one of [the four untried attacks](../incidents/attacking-the-gate.md#to-try-before-it-is-switched-on).
 
@@ -13,4 +13,4 @@ A gateway's fresh payments with no padding are still free. That is [Z470](Z470-a
 
 **What it cost.** Nothing with the gate off. With it on, an honest batch that is over seven eighths repeats pays from the allowance. That was not measured under load.
 
-**Its test.** `a_siege_by_listed_gateways_stops_no_vote`, in [`siege.rs`](../../crates/sim/tests/stocks/siege.rs). It failed before the fix.
+**Its test.** `a_siege_by_listed_gateways_stops_no_vote`, in `siege.rs`. It failed before the fix.

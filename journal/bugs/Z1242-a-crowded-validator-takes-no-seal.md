@@ -1,6 +1,6 @@
 # Z1242: A validator whose room for parking is full takes no seal, and never catches up
 
-> 2027-01-09, `619b9194`. **Fixed.** No network runs the rule.
+> 2027-01-09, `619b9194`. **Fixed.** It was a bug of the gate, which no network ran, and which [was taken out](../decisions/taking-the-gate-out.md) with its tests.
 
 **Who found it.** A model, in a sweep of [the new seals](../decisions/seals-that-are-receipts.md): seed 1168, with seals, lanes and sluggish readers. The faulty line is older.
 
@@ -12,4 +12,4 @@
 
 **What it cost.** Nothing with the gate off. With it on, a liar can have one more seal parked every 2 s.
 
-**Its test.** `a_maker_that_has_filled_the_room_for_parking…`, in [`seals.rs`](../../crates/sim/tests/traps/seals.rs). It failed before the fix.
+**Its test.** `a_maker_that_has_filled_the_room_for_parking…`, in `seals.rs`. It failed before the fix.

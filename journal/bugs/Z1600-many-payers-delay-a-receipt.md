@@ -1,6 +1,6 @@
 # Z1600: A stock from many payers delays a receipt at the gate
 
-> 2027-01-09, `d4ce3c25`. Rank 3. **Open.** No network runs the rule.
+> 2027-01-09, `d4ce3c25`. Rank 3. **Fixed.** It was a bug of the gate, which no network ran, and which [was taken out](../decisions/taking-the-gate-out.md) with its tests.
 
 **Who found it.** The model that mended [Z1240](Z1240-sixteen-addresses-keep-out-a-receipt.md). It is what that fix leaves.
 
@@ -13,4 +13,4 @@ By arithmetic, each turn of delay takes 24,000 lanes among four validators, and 
 
 **What it cost.** Nothing was changed.
 
-**Its test.** `a_stock_of_many_payers_delays_no_receipt`, in [`seals.rs`](../../crates/sim/tests/traps/seals.rs), is expected to fail.
+**Its test.** `a_stock_of_many_payers_delays_no_receipt`, in `seals.rs`, is expected to fail.

@@ -1,6 +1,6 @@
 # Z470: A stock of certificates with no padding puts off checkpoints
 
-> 2027-01-08, `d1814197`. **Open.**
+> 2027-01-08, `d1814197`. **Fixed.** It was a bug of the gate, which no network ran, and which [was taken out](../decisions/taking-the-gate-out.md) with its tests. The attack itself is part of [L2](L2-spoiled-turns.md), which is open.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ Nothing was changed.
 
 ## Tests
 
-`a_stock_with_no_padding_puts_off_no_checkpoint`, in [`siege.rs`](../../crates/sim/tests/stocks/siege.rs), is expected to fail. It also checks that a checkpoint comes in the end.
+`a_stock_with_no_padding_puts_off_no_checkpoint`, in `siege.rs`, is expected to fail. It also checks that a checkpoint comes in the end.
 
 ## The independent attack
 

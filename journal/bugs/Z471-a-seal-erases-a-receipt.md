@@ -1,6 +1,6 @@
 # Z471: A liar's seal erases an honest payment's receipt
 
-> 2027-01-08, `21e04bab`. **Fixed.** No network runs the rule.
+> 2027-01-08, `21e04bab`. **Fixed.** It was a bug of the gate, which no network ran, and which [was taken out](../decisions/taking-the-gate-out.md) with its tests.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ The gate stays off, so [L2](L2-spoiled-turns.md) and [Z10](Z10-no-room-to-catch-
 
 ## Tests
 
-`a_liar_erases_no_receipt_where_seals_are_signed`, in [`seals.rs`](../../crates/sim/tests/traps/seals.rs), was expected to fail, and passes. `a_contested_payers_sealed_payment…` is the case that nobody can finish. Both catch the planted bug `seal-gives-no-receipt`.
+`a_liar_erases_no_receipt_where_seals_are_signed`, in `seals.rs`, was expected to fail, and passes. `a_contested_payers_sealed_payment…` is the case that nobody can finish. Both catch the planted bug `seal-gives-no-receipt`.
 
 ## The independent attack
 

@@ -1,6 +1,6 @@
 # Z472: Seals were signed in networks that had not switched them on
 
-> 2027-01-08, `21e04bab`. **Fixed.**
+> 2027-01-08, `21e04bab`. **Fixed.** It was a bug of the gate, which no network ran, and which [was taken out](../decisions/taking-the-gate-out.md) with its tests.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Nothing.
 
 ## Tests
 
-`a_liar_erases_no_receipt_under_the_rules_that_ship`, in [`seals.rs`](../../crates/sim/tests/traps/seals.rs). It checks that nobody signs.
+`a_liar_erases_no_receipt_under_the_rules_that_ship`, in `seals.rs`. It checks that nobody signs.
 
 ## The independent attack
 

@@ -1,6 +1,6 @@
 # Seals that are receipts
 
-> 2027-01-09, `619b9194`. **Holds in the simulator.** The gate is still off, and no tester has attacked this.
+> 2027-01-09, `619b9194`. **Superseded.** The gate and seals were [taken out](taking-the-gate-out.md).
 
 ## The problem
 
@@ -57,7 +57,7 @@ Fetching nothing was turned down, since liars' wants could then keep a validator
 
 ## A real stock
 
-The tests signed their stock's votes themselves, so it left no locks or rivals. [`real.rs`](../../crates/sim/tests/stocks/real.rs) asks for the votes, and checks that every honest validator has a lock and the proof of the contest.
+The tests signed their stock's votes themselves, so it left no locks or rivals. `real.rs` asks for the votes, and checks that every honest validator has a lock and the proof of the contest.
 The old tests stay. Each row ran once. `.` is a checkpoint, `-` a liar's turn, and `!` a lost honest turn.
 
 | Scene | Turns | Peak log, of 16 MiB |
@@ -98,7 +98,7 @@ This is not only the test's scale. By arithmetic, 24 MiB of the smallest entries
 
 ## The watch
 
-The simulator's watch passed over signatures for seals. [It now checks](../../crates/sim/src/cluster/seal_watch.rs) that an honest validator signs only what was offered, and only runs that votes have certified from their start. It caught the planted bug `seal-for-a-settled-slots-rival`.
+The simulator's watch passed over signatures for seals. It now checks that an honest validator signs only what was offered, and only runs that votes have certified from their start. It caught the planted bug `seal-for-a-settled-slots-rival`.
 
 ## On real processes
 
@@ -114,5 +114,5 @@ We would keep the gate: we know of no way left for it to lose a receipt. In orde
 3. **Read votes and signatures ahead of fetched entries,** until the siege of 100 passes.
 4. **Give a seal's signature a request of its own,** in the next version of the wire. Then delete `await_signers`, see whether `follow/proofs.rs` still earns its place, and retire `Entry::Seal` and `SignedSeal`, which nobody makes.
 5. **Teach every checker the mark.** Only `DoubleVote` and the simulator know it. Look at the lab's checker, the one in Go, and the fuzzer's validator. Put the mark in P3, and add a sealed receipt to the vectors. Only Rust has verified one.
-6. **Give `Protocol::SEALS` the next number** on a branch, as [this patch](seals-that-are-receipts.patch) does. On real processes, run the siege of 60 turns with a merchant and an indexer, check every receipt, and measure honest load and recovery.
+6. **Give `Protocol::SEALS` the next number** on a branch, as this patch does. On real processes, run the siege of 60 turns with a merchant and an indexer, check every receipt, and measure honest load and recovery.
 7. Switch on by a roster, and state the bound that remains, [Z470](../bugs/Z470-a-stock-with-no-padding.md).

@@ -1,11 +1,11 @@
 # The gate, and seals
 
-> 2027-01-08, `d1814197`. **Partly holds.** [An attack](../incidents/attacking-the-gate.md) showed that seals lose receipts, so only the simulator runs it. [Seals are now receipts](seals-that-are-receipts.md), and it is still off.
+> 2027-01-08, `d1814197`. **Superseded.** The gate and seals were [taken out](taking-the-gate-out.md).
 
 ## The problem
 
 `f` validators with a stock of padded certificates could spoil every checkpoint ([L2](../bugs/L2-spoiled-turns.md)), or fill two disks with more than either could fetch ([Z10](../bugs/Z10-no-room-to-catch-up.md)). Either stopped all payments.
-[The design](../../docs/design.md#the-gate-and-seals) has the rules that end that.
+The design has the rules that end that.
 
 ## The options
 
@@ -41,7 +41,7 @@ The gate replaces none of those, and each has tests that need it.
 
 ## Runs
 
-Each ran once. `.` is a checkpoint, `-` a liar's turn, and `!` a lost honest turn. [The simulator's siege](../../crates/sim/tests/stocks/siege.rs) has disks of 16 MiB, and stopped no vote.
+Each ran once. `.` is a checkpoint, `-` a liar's turn, and `!` a lost honest turn. The simulator's siege has disks of 16 MiB, and stopped no vote.
 
 | Validators | Turns | Peak log | A read afterwards |
 |---|---|---|---|

@@ -78,4 +78,3 @@ A model read the documents and this journal, and listed each way to fail that th
 | U44 | A Rust wallet signs nothing until it is restarted. The merchant service does not start while its HSM is down, and its unit's restarts can lock the token with a wrong PIN. | An outside signer that never returns, and gives no spare. |
 | I13 (rest) | `lantern audit` can be kept waiting. | No checkpoint that is surely held can be fetched. |
 | K8, X4, X5, L4, L5, V6 (rests) | Liars can still delay a plea by four turns, cut a download short, waste a turn, or hold a fetch for 2 s. A fast clock delays a recovery by a minute. | See each page. |
-| Z470 | Checkpoints are put off. | An unpadded stock, with the gate. |

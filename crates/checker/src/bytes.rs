@@ -162,11 +162,6 @@ impl Header {
     pub fn root(&self) -> Hash {
         prefix(&self.0[12..])
     }
-
-    /// Whether its signatures say only that the runs were certified already.
-    pub fn is_seal(&self) -> bool {
-        self.0.ends_with(b"lantern: each run was certified.")
-    }
 }
 
 /// A transfer, and where a batch holds it.

@@ -7,8 +7,6 @@
 //! An honest validator signs one transfer for a slot, with two exceptions. It may sign the one that has
 //! settled there, whatever it locked before. And after losing its disk it may sign a second, provided
 //! that the two are not both certified, which the books check.
-//!
-//! A signature for a seal is no vote. It certifies as one does, so the books object to a seal for the rival of a receipt.
 
 use crate::{
     Fault, Micros, Promise, Setup, Summary, ValidatorId,
@@ -105,7 +103,7 @@ impl Pool {
             }
 
             let transfer = placed.transfer;
-            if !header.is_seal() && (self.sees_every_vote || books.equivocated(transfer.slot())) {
+            if self.sees_every_vote || books.equivocated(transfer.slot()) {
                 let first = *self
                     .first
                     .entry((transfer.slot(), vote.voter))

@@ -167,7 +167,7 @@ impl Round {
         {
             self.awaited[index].has_declined = true;
             if self.quorum_at.is_none() && context.now >= self.issued + tuning::BUSY_BEFORE_RELAY {
-                // It may need a checkpoint to free its disk, or a seal to join. All who sign one must hear each other.
+                // It may need a checkpoint to free its disk. All who sign one must hear each other.
                 relay::offer(context, context.peers.up().collect());
             } else if rejection == RequestError::NotReady {
                 // It may be waiting to hear from peers that it cannot reach.

@@ -7,7 +7,6 @@
 //! - [`payments`] has voting, settling, finishing, reads, restarts and recovery.
 //! - [`parts`] has a read whose queries are answered apart.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
-//! - [`seals`] has what a validator may sign for a seal, and how many seals a liar can keep back.
 //! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.
 //! - [`anchor`] has one validator, its copies, and the row that tells them apart.
@@ -36,7 +35,6 @@ pub mod parts;
 pub mod payments;
 pub mod rivals;
 pub mod rosters;
-pub mod seals;
 pub mod send_log;
 pub mod shares;
 pub mod takeover;
@@ -89,7 +87,6 @@ impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}
 impl Searchable for denials::Scenario {}
 impl Searchable for doubt::Scenario {}
-impl Searchable for seals::Scenario {}
 impl Searchable for rivals::Scenario {}
 impl Searchable for rosters::Scenario {}
 impl Searchable for send_log::Scenario {}

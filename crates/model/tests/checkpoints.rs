@@ -96,27 +96,3 @@ fn only_a_greater_checkpoint_may_be_installed() {
         NOTHING_LOST,
     );
 }
-
-#[test]
-fn seals_settle_only_what_is_certified_and_each_of_their_rules_is_needed() {
-    use lantern_model::seals::{
-        Flaw, ONE_HIDDEN, ONLY_CERTIFIED, RECEIPTED, SETTLES_ALONE, Scenario,
-    };
-    let scenario = |flaw, is_one_run| Scenario { flaw, is_one_run };
-    holds("seals", scenario(None, false));
-    holds("seals of one run", scenario(None, true));
-    for (flaw, property) in [
-        (Flaw::SlotIsProof, ONLY_CERTIFIED),
-        (Flaw::CarriedIsProof, ONLY_CERTIFIED),
-        (Flaw::NoWait, ONE_HIDDEN),
-        (Flaw::FewSigners, ONE_HIDDEN),
-        (Flaw::PartOfARun, SETTLES_ALONE),
-        (Flaw::NoReceipt, RECEIPTED),
-    ] {
-        breaks(
-            &format!("{flaw:?}"),
-            scenario(Some(flaw), flaw == Flaw::PartOfARun),
-            property,
-        );
-    }
-}

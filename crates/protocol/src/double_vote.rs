@@ -2,8 +2,6 @@
 //!
 //! An honest validator does that only after losing its disk, and then only where its forgotten vote
 //! can never join a certificate. Otherwise the proof shows that it is Byzantine.
-//!
-//! A validator whose vote lost may sign for the winner's seal, so a vote and such a signature prove nothing.
 
 use crate::{
     Header, Inclusion, Invalid, Network, Receipt, ValidatorId, Verify, Vote, verify::require,
@@ -37,10 +35,7 @@ pub struct DoubleVote {
 impl DoubleVote {
     /// The proof against each validator that backs both receipts, if they conflict. Neither needs a quorum.
     pub fn between(first: &Receipt, second: &Receipt) -> impl Iterator<Item = Self> {
-        let conflict = conflicts(
-            (&first.inclusion, &first.certificate.header),
-            (&second.inclusion, &second.certificate.header),
-        );
+        let conflict = conflicts(&first.inclusion, &second.inclusion);
         first
             .certificate
             .votes
@@ -75,19 +70,14 @@ impl Support {
     }
 }
 
-fn conflicts((first, one): (&Inclusion, &Header), (second, other): (&Inclusion, &Header)) -> bool {
-    first.transfer.slot() == second.transfer.slot()
-        && first.transfer != second.transfer
-        && one.is_seal() == other.is_seal()
+fn conflicts(first: &Inclusion, second: &Inclusion) -> bool {
+    first.transfer.slot() == second.transfer.slot() && first.transfer != second.transfer
 }
 
 impl Verify for DoubleVote {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         require(
-            conflicts(
-                (&self.first.inclusion, &self.first.header),
-                (&self.second.inclusion, &self.second.header),
-            ),
+            conflicts(&self.first.inclusion, &self.second.inclusion),
             Invalid::NoConflict,
         )?;
         [&self.first, &self.second].into_iter().try_for_each(

@@ -30,12 +30,6 @@ impl Protocol {
     /// Validators vote for openings, so that a frozen account can thaw.
     pub const THAWS: Self = Self(1);
 
-    /// Every validator signs seals, so each may limit the news that it lets in.
-    ///
-    /// That bounds attacks with padded certificates (L2, Z10), but only the simulator has run it. So no network can reach it.
-    /// Give it the next number once the list in `journal/decisions/seals-that-are-receipts.md` is done.
-    pub const SEALS: Self = Self(u32::MAX);
-
     /// The newest that this build can run. A new network begins with it.
     pub const NEWEST: Self = Self::THAWS;
 }

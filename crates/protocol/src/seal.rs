@@ -1,48 +1,14 @@
-//! Seals: certified runs, certified again without their padding.
-//!
-//! An attacker can wrap each certified run in a megabyte of padding, and show that to one validator. The others need not log it
-//! all. Each checks the certificates once, and signs a new batch of only those runs. A quorum of those signatures is a seal.
-//!
-//! A seal has the form of any other batch and certificate, so whoever settles from one has receipts, and every verifier accepts
-//! them. A mark in its header says that its signatures are no votes: they lock nothing, and say only that the runs are certified.
-//!
-//! [`Seal`] and [`SealClaim`] are a form that gives no receipts. Wire 5 and store 6 have places for it, but no validator signs it.
+//! Formats that wire 5 and store 6 have places for, and that no validator makes or signs. Those versions are frozen, so they are
+//! still read. `journal/decisions/seals-that-are-receipts.md` says what they were for.
 
 use crate::{
-    Batch, Digest, Entry, EntryId, Header, Invalid, MAX_BATCH, MAX_RUN, Millis, Network, Signature,
-    Statement, Transfer, ValidatorId, Verify,
+    Digest, EntryId, Invalid, MAX_BATCH, MAX_RUN, Millis, Network, Signature, Statement, Transfer,
+    ValidatorId, Verify,
     crypto::tag,
     encode,
     verify::{require, verify_distinct},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-
-/// What a seal's header has in place of the hash of its senders' signatures. No signatures have this hash, so nobody can ask
-/// for a vote on such a batch.
-const MARK: Digest = Digest(*b"lantern: each run was certified.");
-
-impl Header {
-    /// Whether signatures on it are for a seal.
-    pub fn is_seal(&self) -> bool {
-        self.signatures_hash == MARK
-    }
-}
-
-impl Batch {
-    /// The batch of a seal of `transfers`, which are already in order.
-    pub fn to_seal(issued: Millis, transfers: Vec<Transfer>) -> Result<Self, Invalid> {
-        Self::new(issued, transfers, MARK)
-    }
-}
-
-impl Entry {
-    /// Whether it is a whole seal. Byzantine signers can give shortfalls, to pad one or to cut it into parts. That is still
-    /// a valid entry, but an ordinary one.
-    pub fn is_seal(&self) -> bool {
-        matches!(self, Self::Batch(_, certificate) if certificate.header.is_seal()
-            && certificate.votes.iter().all(|vote| vote.shortfalls.is_empty()))
-    }
-}
 
 /// "I have seen proof that each of these transfers is certified."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,8 +43,7 @@ pub struct Seal {
 }
 
 impl Seal {
-    /// The most transfers in a seal. Each Byzantine validator can keep one back, and spring it just before a cut. All of
-    /// those together are four batches, which peers fetch from each other in time.
+    /// The most transfers in a seal.
     pub fn max_transfers(network: &Network) -> usize {
         (4 * MAX_BATCH).div_ceil(network.faults().max(4))
     }

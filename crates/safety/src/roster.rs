@@ -1,4 +1,4 @@
-//! Choosing rosters, so that they never fork (invariant 12).
+//! Choosing rosters, so that they never fork (invariant 11).
 //!
 //! Operators choose each roster, by approving a draft. There is no proposer, and no payment waits for any of this. A validator
 //! signs three kinds of *ballot*, and each is dated at the start of a checkpoint turn:

@@ -1,4 +1,4 @@
-//! The key's other uses. Votes are signed in `vote.rs`, positions in `recovery.rs`, states in `chain.rs`, and seals in `seal.rs`.
+//! The key's other uses. Votes are signed in `vote.rs`, positions in `recovery.rs`, and states in `chain.rs`.
 //!
 //! Each kind of statement is signed under a domain of its own, and only the kinds named here can be asked for from
 //! outside. So this crate signs no vote, position or state without passing its rule.

@@ -194,16 +194,10 @@ impl Wal {
 impl Safety {
     /// Appends a record of the caller's own, which must be of a kind that replay passes over. Returns its index.
     pub fn log_note(&mut self, note: Record) -> LogIndex {
-        use Record::{Cursors, Jump, Late, Missing, Overdue, Proofs, StillMissing};
+        use Record::{Cursors, Jump, Late, Missing, Proofs, StillMissing};
         assert!(matches!(
             note,
-            Cursors(_)
-                | Jump(_)
-                | Overdue(..)
-                | Proofs(_)
-                | Missing(..)
-                | StillMissing(..)
-                | Late(_)
+            Cursors(_) | Jump(_) | Proofs(_) | Missing(..) | StillMissing(..) | Late(_)
         ));
         self.wal.append(note)
     }

@@ -3,7 +3,6 @@
 //! `ANCHORS` for anchors and their faults, and `REBOOTS` for reboots, silent rollbacks and clock steps.
 //! With anchors, `TAKEOVERS` gives standbys whose claims are undone.
 //! `CRAMPED` gives disks that fill, and `SLUGGISH` unread answers and stalled jobs. `LANES` gives thaws and hostile openings.
-//! `SEALS` has all news that few peers list go through seals.
 //! `LISTED` has validators list the gateways.
 //! `ROSTERS` gives operators who quarrel over rosters.
 
@@ -29,7 +28,6 @@ fn main() -> ExitCode {
         anchors: std::env::var_os("ANCHORS").is_some(),
         takeovers: std::env::var_os("TAKEOVERS").is_some(),
         reboots: std::env::var_os("REBOOTS").is_some(),
-        seals: std::env::var_os("SEALS").is_some(),
         lanes: std::env::var_os("LANES").is_some(),
         listed: std::env::var_os("LISTED").is_some(),
         rosters: std::env::var_os("ROSTERS").is_some(),

@@ -115,9 +115,6 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
             // No operator here has an old key file. `tests/traps/tenures.rs` plays those that have.
             Event::Barred | Event::CopyMayRun | Event::GaveWay => false,
             Event::Blocked => options.lanes,
-            Event::Noted | Event::Sealed => options.seals,
-            // No attacker here has padding enough. `tests/stocks/main.rs` plays those that have.
-            Event::Gated => false,
             Event::ImpossibleOpening => false,
             _ => true,
         };

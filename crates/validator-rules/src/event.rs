@@ -81,12 +81,6 @@ pub enum Event {
     Installed,
     /// It fetched one that its ledger held already, and so only moved its snapshot.
     Rebased,
-    /// It turned away a delivery or a certificate, for want of allowance.
-    Gated,
-    /// It kept only the news of an entry that it had fetched, to have that sealed.
-    Noted,
-    /// It made a seal.
-    Sealed,
 }
 
 impl Event {

@@ -78,8 +78,6 @@ pub struct Fetch {
     is_late: bool,
     /// Whether its answer was seen in our own queue when it was overdue.
     has_waited: bool,
-    /// Whether it is still there.
-    is_unread: bool,
     /// Whether another peer was asked for the same, and is overdue.
     is_hedge: bool,
 }
@@ -147,7 +145,6 @@ impl Supplier {
             at,
             is_late: false,
             has_waited: false,
-            is_unread: false,
             is_hedge,
         });
         &self.fetches[self.fetches.len() - 1]
@@ -256,9 +253,6 @@ impl Scheduler {
     ) -> Vec<ValidatorId> {
         let mut stalled = Vec::new();
         for (supplier, peer) in self.suppliers.iter_mut().zip(0..) {
-            for fetch in &mut supplier.fetches {
-                fetch.is_unread = fetch.is_overdue(now) && is_unread(peer, fetch.asked.id);
-            }
             let Some(fetch) = supplier
                 .fetches
                 .back_mut()
@@ -266,8 +260,9 @@ impl Scheduler {
             else {
                 continue;
             };
-            fetch.has_waited |= fetch.is_unread;
-            let is_excused = busy && fetch.is_unread && now < fetch.at + UNREAD_TIMEOUT;
+            let is_waiting = is_unread(peer, fetch.asked.id);
+            fetch.has_waited |= is_waiting;
+            let is_excused = busy && is_waiting && now < fetch.at + UNREAD_TIMEOUT;
             if !fetch.is_late && !is_excused {
                 fetch.is_late = true;
                 supplier.fail(now);
@@ -317,15 +312,10 @@ impl Scheduler {
         }
     }
 
-    /// Whether an overdue answer of `peer`'s waits in our own queue.
-    pub fn waits_for_us(&self, peer: ValidatorId) -> bool {
-        (self.suppliers[usize::from(peer)].fetches.iter()).any(|fetch| fetch.is_unread)
-    }
-
-    /// Whether `peer` may be asked now. One that waits for us would only put a second copy behind the first.
+    /// Whether `peer` may be asked now.
     pub fn is_free(&self, peer: ValidatorId, now: Instant) -> bool {
         let supplier = &self.suppliers[usize::from(peer)];
-        now >= supplier.paused_until && supplier.under_way().is_none() && !self.waits_for_us(peer)
+        now >= supplier.paused_until && supplier.under_way().is_none()
     }
 
     /// Asks nothing more of `peer` before then.

@@ -11,7 +11,7 @@
 //! | `restore` | Builds a [`Validator`] from the disk. |
 //! | `requests` | Admits each request, and hands it to a component. |
 //! | this file | Routes each input, sets the order of a tick, and carries what one component must know of another. |
-//! | `finish`, `reads`, `rejoin`, `checkpoint`, `sealing`, `roster`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Seal what peers' gates keep out. Carry ballots and rosters. Answer from the feed and the disk. |
+//! | `finish`, `reads`, `rejoin`, `checkpoint`, `roster`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Carry ballots and rosters. Answer from the feed and the disk. |
 //! | `follow` | Follows every peer's feed, and trusts none (P9). |
 //! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
@@ -41,7 +41,6 @@ mod requests;
 mod restore;
 mod room;
 mod roster;
-mod sealing;
 mod serve;
 mod standing;
 mod tuning;
@@ -88,7 +87,6 @@ use net::Net;
 use reads::Reads;
 use rejoin::{Rejoin, Reporter, RollCall};
 use replica::Replica;
-use sealing::Sealer;
 
 /// What a driver drives: a [`Validator`], or a test's wrapper round one.
 pub trait Machine: Send {
@@ -119,7 +117,6 @@ pub struct Validator {
     /// Whether its load followed a break in the hold on the anchor, so that another process may have run before it.
     follows_break: bool,
     checkpoints: Checkpoints,
-    sealer: Sealer,
     rostering: roster::Rostering,
     room: room::Room,
     voting_peers: standing::VotingPeers,
@@ -197,8 +194,7 @@ impl Validator {
             telling: rejoin::Telling::default(),
             lookout: rejoin::Lookout::new(&replica, &mut net),
             follows_break,
-            checkpoints: Checkpoints::new(&replica),
-            sealer: Sealer::default(),
+            checkpoints: Checkpoints::default(),
             rostering: roster::Rostering::default(),
             room: room::Room::default(),
             voting_peers: standing::VotingPeers::default(),
@@ -213,10 +209,8 @@ impl Validator {
         let follower = &mut self.follower;
 
         replica.forget_old();
-        self.checkpoints.count_overdue_turns(replica, net);
         let policy = self.checkpoints.fetch_policy(replica);
         follower.tick(replica, net, &policy);
-        self.sealer.tick(replica, net, follower);
         if self.lookout.tick(replica, net) {
             return self.rejoin.drop_questions_if_stopped(replica, net);
         }
@@ -257,9 +251,6 @@ impl Validator {
         let checkpoints = &mut self.checkpoints;
 
         match reply {
-            Reply::Vote { header, vote, .. } if header.is_seal() && replica.is_gated() => {
-                self.sealer.on_signature(replica, net, header, vote)
-            }
             Reply::Vote {
                 header,
                 vote,
@@ -342,7 +333,6 @@ impl Validator {
 
         match outcome {
             Outcome::Nothing => {}
-            Outcome::Gathered(gathered) => self.sealer.on_gathered(replica, net, gathered),
             Outcome::Reply(to, reply) => net.reply_at_once(replica, to, reply),
             Outcome::Built(time, built) => checkpoints.on_built(replica, net, time, built),
             Outcome::Stored(peer, name, stored) => {
@@ -382,20 +372,9 @@ impl Validator {
             .set_enrolled_after(time.map(lantern_safety::WallTime));
     }
 
-    /// Switches on the gate and seals, for the simulator. `Protocol::SEALS` says why no network has them.
-    pub fn try_gate(&mut self) {
-        self.replica.try_gate();
-    }
-
     /// Makes it an archive, which fetches a checkpoint's receipts from its peers' logs rather than skip them.
     pub fn keep_every_receipt(&mut self) {
         self.checkpoints.keep_every_receipt();
-    }
-
-    /// Replaces the gate's allowances for a turn, in bytes: for what is `fetched`, and for what callers have `brought`. A
-    /// simulator scales them down with its links and its batches.
-    pub fn set_allowances(&mut self, fetched: u64, brought: u64) {
-        self.replica.set_allowances(fetched, brought);
     }
 
     /// What [`Self::resume`] needs of the validator before.

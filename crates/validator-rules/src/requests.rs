@@ -48,8 +48,6 @@ impl Validator {
             (Purpose::Link, _) => true,
             // What these carry proves itself.
             (_, R::Certify(_) | R::Checkpoint | R::Blob(_) | R::Rosters(_) | R::Tenure(_)) => true,
-            (_, R::WantSealed(_) | R::OfferSeal(_) | R::SignedSeal(_)) => true,
-            (_, R::Deliver(entry)) if entry.is_seal() && peer.is_some() => true,
             (_, R::Export(_)) if peer.is_none() => phase == Phase::Voting,
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
             (Purpose::Sync, _) | (_, R::Report { fence: false, .. }) => phase != Phase::Recovering,
@@ -105,11 +103,6 @@ impl Validator {
                 match self.room.admits_certificate(replica, &certificate) {
                     true => replica.on_certificate(payer, certificate),
                     false => replica.count(Event::Shed),
-                }
-            }
-            Request::Deliver(seal) if let Some(maker) = peer.filter(|_| seal.is_seal()) => {
-                if self.room.admits(replica, &seal) {
-                    replica.take_seal(maker, seal);
                 }
             }
             Request::Deliver(entry) => {
@@ -239,15 +232,7 @@ impl Validator {
                     replica.learn_finding(Finding::Blocked(hint));
                 }
             }
-            Request::WantSealed(entries) => {
-                self.sealer
-                    .on_want(replica, peer.ok_or(RequestError::Forbidden)?, entries);
-            }
-            Request::OfferSeal(offer) => {
-                let maker = peer.ok_or(RequestError::Forbidden)?;
-                (self.sealer).on_offer(replica, net, &mut self.follower, (maker, to), offer);
-            }
-            Request::SignedSeal(_) => {}
+            Request::WantSealed(_) | Request::OfferSeal(_) | Request::SignedSeal(_) => {}
             Request::WantCheckpoint(request) => self.checkpoints.on_request(replica, &request),
             Request::Propose(cut) => self.checkpoints.on_cut(replica, cut),
             Request::Endorse(endorsement) => {

@@ -281,37 +281,6 @@ pub mod follow {
     pub const SAVE_CURSORS_INTERVAL: Duration = Duration(5_000);
 }
 
-/// The gate on news that few validators hold, and the seals that carry such news to the rest.
-pub mod gate {
-    use super::Duration;
-
-    /// A turn's allowance is one part in so many of the log that makes a checkpoint due, or of the default if that is more.
-    /// A genesis sizes that log to its validators' disks and links, so the allowance grows with those. By default it is 48 MiB.
-    pub const ALLOWANCES_PER_CHECKPOINT: u64 = 32;
-
-    /// The least that it shrinks to. It is what gets receipts in and locks finished, however long a checkpoint is overdue.
-    pub const LEAST_ALLOWANCE: u64 = 512 << 10;
-
-    /// How many places the waiting list for receipts has. They take about 20 MB, and are sorted once in a turn.
-    pub const WAITING_RECEIPTS: usize = 1 << 17;
-
-    /// An entry may be this many times the size of its news, beside a plain certificate. The rest is padding. In a backlog,
-    /// three quarters of an honest batch may be repeats.
-    pub const HONEST_BULK: usize = 8;
-
-    /// The quorum of four validators, among whom a byte of padding costs a byte.
-    pub const PLAIN_QUORUM: u64 = 3;
-
-    /// How long an offer can be signed, and its seal is free, beside Δ. An offer that is lost holds up its maker's next for as long.
-    pub const SEAL_LIFE: Duration = Duration(15_000);
-
-    /// How many transfers of proven runs are remembered, so as to sign for them without another fetch. They take under 20 MB.
-    pub const PROVEN_TRANSFERS: usize = 1 << 16;
-
-    /// The bytes a millisecond of seals that are signed, in equal parts for each peer: a quarter of a link of 1 Gbit/s.
-    pub const SEALED_PER_MILLI: u64 = 32 << 10;
-}
-
 /// Finishing stuck transfers.
 pub mod finish {
     use super::Duration;

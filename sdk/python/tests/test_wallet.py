@@ -171,13 +171,6 @@ def test_an_order_is_paid_once_and_its_receipt_verifies_unless_altered(wallet, n
             network.verify_receipt(text)
 
 
-def test_the_sealed_receipt_of_the_vectors_verifies(tmp_path):
-    vectors = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_bytes())
-    (tmp_path / "genesis.json").write_text(json.dumps(vectors["genesis"]["json"]))
-    sealed = vectors["sealed_receipt"]["json"]
-    assert json.loads(Network(tmp_path).verify_receipt(json.dumps(sealed)).to_json()) == sealed
-
-
 def test_the_feed_resumes_from_its_cursor(wallet, client, shop):
     assert getattr(client.payments(shop).poll(0), "receipts", []) == []
     cursor = None

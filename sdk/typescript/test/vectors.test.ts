@@ -95,12 +95,6 @@ test("receipts", () => {
     assert.throws(() => verifyReceipt(network, json), INVALID, name);
 });
 
-test("a sealed receipt verifies as any does", () => {
-  const { json, bytes } = vectors.sealed_receipt;
-  assert.deepEqual(decodeReceipt(hexToBytes(bytes)), json);
-  assert.deepEqual(verifyReceipt(network, json), vectors.batch.transfers.at(-1));
-});
-
 test("a receipt's bytes decode to its JSON, and no other length does", () => {
   for (const { json, bytes } of vectors.receipts) {
     assert.deepEqual(decodeReceipt(hexToBytes(bytes)), json);

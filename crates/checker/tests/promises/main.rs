@@ -171,19 +171,6 @@ fn p3_fails_on_a_double_vote_unless_the_second_had_settled() {
 }
 
 #[test]
-fn p3_lets_the_losers_voter_sign_for_the_winners_seal_but_allows_no_seal_of_the_loser() {
-    let all_seen = Setup {
-        sees_every_vote: true,
-        ..setup()
-    };
-    let (mut run, [loser, winner]) = double_vote(all_seen, Fault::Lag, [&[0], &[1, 2]]);
-    run.seal(winner, &[0, 1, 2]);
-    assert_broken(&run.judge(&[&[winner]]), &[]);
-    run.seal(loser, &[0, 1, 2]);
-    assert_broken(&run.judge(&[&[winner]]), &[Unique]);
-}
-
-#[test]
 fn p3_assumes_that_liars_signed_both_sides() {
     let (run, _) = double_vote(
         Setup {

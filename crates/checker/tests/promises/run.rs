@@ -144,17 +144,8 @@ impl Run {
         let mut transfers = transfers.to_vec();
         transfers.sort_by_key(Transfer::slot);
         let batch = Batch::new(self.now, transfers, <_>::default()).unwrap();
-        self.bundle_of(&batch, voters)
-    }
-
-    pub fn seal(&mut self, transfer: Transfer, signers: &[u16]) {
-        let batch = Batch::to_seal(self.now, vec![transfer]).unwrap();
-        self.event(Event::Bundle(encode(&self.bundle_of(&batch, signers))));
-    }
-
-    fn bundle_of(&self, batch: &Batch, voters: &[u16]) -> Bundle {
         let header = batch.header();
-        let prover = InclusionBuilder::new(batch);
+        let prover = InclusionBuilder::new(&batch);
         let votes = voters
             .iter()
             .map(|&id| Vote::new(&self.network, id, &key(id), &header, vec![]))

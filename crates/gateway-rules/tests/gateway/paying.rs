@@ -462,7 +462,6 @@ fn everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum() {
     assert_eq!(offered(2), Some(vec![0, 1, 2, 3]));
 }
 
-/// They may need a seal in order to join, and its maker is one that votes.
 #[test]
 fn everyone_is_offered_a_relay_while_joining_validators_leave_no_quorum() {
     let mut world = World::new(4, 20);

@@ -39,9 +39,6 @@ pub struct Args {
     /// Have wallets freeze and thaw their accounts, and attackers sign openings at random.
     #[arg(long)]
     lanes: bool,
-    /// Give validators no allowance for news that few peers list, so that it must all be sealed
-    #[arg(long)]
-    seals: bool,
     /// Have validators list the gateways, and so send each other the barriers of their reads.
     #[arg(long)]
     listed: bool,
@@ -66,7 +63,6 @@ pub fn run(
         cramped,
         sluggish,
         lanes,
-        seals,
         listed,
         rosters,
         narrate,
@@ -87,7 +83,6 @@ pub fn run(
             cramped,
             sluggish,
             lanes,
-            seals,
             listed,
             rosters,
             narrate,

@@ -592,8 +592,9 @@ fn a_pause_is_not_charged_to_the_gateway_whose_batch_was_being_verified() {
     assert!((0..10).any(|_| next(&hub).lane == unlucky.lane));
 }
 
-/// Takes in answers of validator 2.
-fn callee(hub: &Hub) -> impl Fn(Vec<u8>) {
+#[test]
+fn a_peers_long_answer_is_unread_until_the_rules_have_had_it_or_it_proves_invalid() {
+    let hub = hub();
     let lane = Lane {
         class: Class::Callee,
         source: 2,
@@ -601,40 +602,7 @@ fn callee(hub: &Hub) -> impl Fn(Vec<u8>) {
     };
     let peer = Inbound::new(lane, Origin::Callee(2));
     let budget = lantern_net::Budget::new(1 << 30, 1 << 30);
-    move |bytes| peer.receive(hub, bytes, budget.charge(anyone(), 0))
-}
-
-/// Bug U63.
-#[test]
-fn a_peers_vote_passes_its_other_answers_and_starves_none() {
-    let hub = hub();
-    let receive = callee(&hub);
-    let header = lantern_protocol::Header {
-        issued: 1,
-        leaves: 1,
-        root: Digest::default(),
-        signatures_hash: Digest::default(),
-    };
-    let vote = Reply::Vote {
-        header,
-        vote: Vote::new(&hub.network, 2, &key(2), &header, Vec::new()),
-        refusals: Vec::new(),
-    };
-    for (id, reply, times) in [(7, Reply::Blob(vec![0; 1_000]), 20), (8, vote, 1_000)] {
-        let frame = encode(&ReplyFrame { id, reply });
-        (0..times).for_each(|_| receive(frame.clone()));
-    }
-
-    let is_vote = |message: &Unverified| peek(&message.bytes).unwrap().0 == 8;
-    let first = (0..3).map(|_| next(&hub)).find(is_vote);
-    assert!(first.expect("it waits behind them").place.is_none());
-    assert!((0..20).any(|_| !is_vote(&next(&hub))));
-}
-
-#[test]
-fn a_peers_long_answer_is_unread_until_the_rules_have_had_it_or_it_proves_invalid() {
-    let hub = hub();
-    let receive = callee(&hub);
+    let receive = |bytes: Vec<u8>| peer.receive(&hub, bytes, budget.charge(anyone(), 0));
     let answer = encode(&ReplyFrame {
         id: 7,
         reply: Reply::Blob(vec![0; SHORT_BYTES]),

@@ -36,23 +36,6 @@ pub fn good() -> Vec<Receipt> {
         .collect()
 }
 
-/// The last transfer of the batch's second run, from a seal of only that run.
-pub fn sealed() -> Receipt {
-    let batch = batch().batch;
-    let run = &batch.transfers()[batch.runs().last().unwrap()];
-    let seal = Batch::to_seal(ISSUED + 60_000, run.into()).unwrap();
-    Receipt {
-        inclusion: InclusionBuilder::new(&seal).inclusion(run.len() - 1),
-        certificate: unanimous(&network(), seal.header()),
-    }
-}
-
-#[test]
-fn a_sealed_receipt_verifies_as_any_does() {
-    assert!(sealed().certificate.header.is_seal());
-    assert_eq!(sealed().verify(&network()), Ok(()));
-}
-
 #[expect(clippy::too_many_lines, reason = "it is a table of cases")]
 pub fn bad() -> Vec<Bad<Receipt>> {
     let network = network();

@@ -96,7 +96,6 @@ fn vectors() -> Value {
         "equivocation": transfers::equivocation(),
         "batch": { "header": batch.batch.header(), "transfers": batch.batch.transfers(), "running": running_hashes(&batch.batch), "bytes": bytes(&batch) },
         "receipts": Value::from_iter(receipts::good().iter().map(both)),
-        "sealed_receipt": both(&receipts::sealed()),
         "bad_receipts": refused(receipts::bad()),
         "bundles": Value::from_iter(bundles::good().iter().map(both)),
         "gateway_order": gateway_order(),

@@ -12,7 +12,6 @@ mod host;
 mod reader;
 mod rosters;
 mod script;
-mod seal_watch;
 mod unpacking;
 mod watch;
 mod wires;
@@ -66,10 +65,6 @@ pub struct Conditions {
     pub file_system: Option<u64>,
     /// Whether a validator that starts fetches the receipts of a checkpoint, as an archive does.
     pub archives: bool,
-    /// Whether a validator that starts has the gate, and signs seals.
-    pub gate: bool,
-    /// The gate's allowances at a validator that starts, for what it fetches and what it is brought, if not the usual.
-    pub allowances: Option<(u64, u64)>,
 }
 
 impl Default for Conditions {
@@ -93,8 +88,6 @@ impl Default for Conditions {
             scale: 1,
             file_system: None,
             archives: false,
-            gate: false,
-            allowances: None,
         }
     }
 }

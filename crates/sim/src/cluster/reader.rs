@@ -1,7 +1,6 @@
 //! A validator with little processor to spare: its peers' answers wait to be verified, as they do in a real process.
 //!
-//! Votes wait apart from other answers, and get a third of the time while both do. In each class, the peer that has been served
-//! least goes next. The rules are told at each tick which answers wait.
+//! The peer that has been served least goes next. The rules are told at each tick which answers wait.
 
 use super::{Action, Cluster, Party, host::Task};
 use lantern_protocol::{
@@ -24,25 +23,12 @@ struct Lane {
 }
 
 #[derive(Default)]
-struct Class {
-    lanes: BTreeMap<ValidatorId, Lane>,
-    /// How long the peer that went last had been served before.
-    clock: u64,
-    charged: u64,
-    waiting: usize,
-}
-
-/// What the time of each class costs: other answers, and votes.
-const PRICES: [u64; 2] = [1, 2];
-
-#[derive(Default)]
 pub(super) struct Reader {
     slowdown: u64,
-    classes: [Class; 2],
-    /// What the class that went last had been charged before.
-    clock: u64,
-    /// The class and the peer whose first answer is being verified.
-    serving: Option<(usize, ValidatorId)>,
+    lanes: BTreeMap<ValidatorId, Lane>,
+    /// The peer whose first answer is being verified, and how long it had been served before.
+    serving: Option<ValidatorId>,
+    served: u64,
     /// When that ends, in nanoseconds.
     busy_until: u64,
     checked: BTreeSet<EntryId>,
@@ -51,7 +37,7 @@ pub(super) struct Reader {
 
 impl Reader {
     pub fn unread(&self) -> Vec<(ValidatorId, u64)> {
-        let lanes = self.classes.iter().flat_map(|class| &class.lanes);
+        let lanes = self.lanes.iter();
         lanes
             .flat_map(|(&peer, lane)| {
                 lane.answers
@@ -63,15 +49,13 @@ impl Reader {
 
     /// Drops all that waits, as the process ends.
     pub fn clear(&mut self) {
-        self.classes = <_>::default();
+        self.lanes.clear();
         self.serving = None;
     }
 
     /// Begins on the next answer. Returns the millisecond in which it is done.
     fn begin(&mut self, network: &Network, now: u64) -> Option<u64> {
-        let busy = (self.classes.iter_mut().enumerate()).filter(|(_, class)| class.waiting > 0);
-        let (kind, class) = busy.min_by_key(|(_, class)| class.charged)?;
-        let waiting = (class.lanes.iter_mut()).filter(|(_, lane)| !lane.answers.is_empty());
+        let waiting = (self.lanes.iter_mut()).filter(|(_, lane)| !lane.answers.is_empty());
         let (&peer, lane) = waiting.min_by_key(|(_, lane)| lane.served)?;
 
         let (answer, bytes) = &lane.answers[0];
@@ -83,9 +67,8 @@ impl Reader {
         let signatures = (new.count() * network.quorum()) as u64;
         let cost = PER_ANSWER + PER_BYTE * *bytes as u64 + PER_SIGNATURE * signatures;
 
-        self.serving = Some((kind, peer));
-        (self.clock, class.clock) = (class.charged, lane.served);
-        class.charged += cost * PRICES[kind];
+        self.serving = Some(peer);
+        self.served = lane.served;
         lane.served += cost;
         self.busy_until = self.busy_until.max(now * 1_000_000) + cost * self.slowdown;
         Some(self.busy_until / 1_000_000)
@@ -113,11 +96,8 @@ impl Cluster {
         let bytes = borsh::object_length(&*answer).expect("counting cannot fail");
         reader.bytes += bytes;
 
-        let class = &mut reader.classes[usize::from(matches!(answer.reply, Reply::Vote { .. }))];
-        class.charged = class.charged.max(reader.clock);
-        class.waiting += 1;
-        let lane = class.lanes.entry(from).or_default();
-        lane.served = lane.served.max(class.clock);
+        let lane = reader.lanes.entry(from).or_default();
+        lane.served = lane.served.max(reader.served);
         lane.answers.push_back((answer, bytes));
         if reader.serving.is_none() {
             self.read_on(to);
@@ -130,10 +110,8 @@ impl Cluster {
         let Some(reader) = &mut self.host_mut(validator).reader else {
             return;
         };
-        let done = reader.serving.take().and_then(|(kind, peer)| {
-            let class = &mut reader.classes[kind];
-            let (answer, _) = class.lanes.get_mut(&peer)?.answers.pop_front()?;
-            class.waiting -= 1;
+        let done = reader.serving.take().and_then(|peer| {
+            let (answer, _) = reader.lanes.get_mut(&peer)?.answers.pop_front()?;
             Some(Input::Reply(peer, answer))
         });
         if let Some(at) = reader.begin(&founding.network, now) {

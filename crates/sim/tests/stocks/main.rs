@@ -2,10 +2,7 @@
 //!
 //! The liars vote for nothing and sign no state, so a checkpoint takes every honest validator. Turns are the usual 30 s.
 //!
-//! Without the gate, those with many batches succeed. That is bug L2: see `journal/bugs/L2-spoiled-turns.md`.
-
-mod real;
-mod siege;
+//! Those with many batches succeed. That is bug L2: see `journal/bugs/L2-spoiled-turns.md`.
 
 use lantern_protocol::{
     Batch, Certificate, Digest, Entry, EntryId, Listing, MAX_BATCH, Millis, Parameters, Position,
@@ -105,48 +102,20 @@ struct Scene {
     padding: Vec<SignedTransfer>,
     /// The first wallet that the attackers have not used.
     unused: usize,
-    /// What is left of a real stock, if one was laid in.
-    stock: Option<Vec<(Transfer, Certificate)>>,
 }
 
 impl Scene {
     fn new(validators: usize) -> Self {
-        Self::scaled(validators, TURN, WALLETS, MAX_BATCH as u64 - 512, None)
-    }
-
-    /// A scene with so many transfers of `padding` in a batch, and perhaps an `allowance` to match.
-    fn scaled(
-        validators: usize,
-        turn: Millis,
-        wallets: usize,
-        padding: u64,
-        allowance: Option<u64>,
-    ) -> Self {
-        let conditions = Conditions {
-            gate: true,
-            allowances: allowance.zip(allowance),
-            ..Conditions::default()
-        };
-        Self::under(conditions, validators, turn, wallets, padding)
-    }
-
-    fn under(
-        conditions: Conditions,
-        validators: usize,
-        turn: Millis,
-        wallets: usize,
-        padding: u64,
-    ) -> Self {
         let parameters = Parameters {
-            checkpoint_turn_ms: turn,
+            checkpoint_turn_ms: TURN,
             checkpoint_bytes: 1_000,
             reserve: 1,
             ..Parameters::default()
         };
-        let mut balances = vec![100; wallets];
+        let mut balances = vec![100; WALLETS];
         balances[1..3].fill(0);
         let founding = Founding::new(validators, &balances, parameters);
-        let mut cluster = Cluster::stopped(founding, conditions, 0).started();
+        let mut cluster = Cluster::stopped(founding, Conditions::default(), 0).started();
         cluster.conditions.tick = 50;
 
         let quorum = cluster.founding.network.quorum() as ValidatorId;
@@ -166,7 +135,7 @@ impl Scene {
         }
 
         let pad = |at: u64| (cluster.founding).transfer(1 + at as usize % 2, 1 + at / 2, 0, 1);
-        let padding = (0..padding).map(pad).collect();
+        let padding = (0..MAX_BATCH as u64 - 512).map(pad).collect();
         Self {
             cluster,
             honest,
@@ -174,20 +143,7 @@ impl Scene {
             feeds,
             padding,
             unused: 3,
-            stock: None,
         }
-    }
-
-    /// The first liar starts again, as an honest validator.
-    fn reform_a_liar(&mut self) {
-        let id = self.liars.remove(0);
-        self.feeds
-            .lock()
-            .unwrap()
-            .retain(|(liar, _), _| *liar != id);
-        self.cluster.crash(id);
-        self.cluster.start(id);
-        self.honest.push(id);
     }
 
     /// One padded batch, in which 16 senders have runs of 16 that nobody can finish. Returns its certificate in 256 parts.
@@ -240,14 +196,8 @@ impl Scene {
         transfers
     }
 
-    /// A padded batch that certifies one transfer. Unless a real stock was laid in, its votes are signed here, in the voters' names.
+    /// A padded batch that certifies one transfer. Its votes are signed here, in the voters' names.
     fn take_from_stock(&mut self) -> Entry {
-        if let Some(stock) = &mut self.stock {
-            let (transfer, certificate) = stock.pop().expect("the stock lasts");
-            let batch = Batch::with_header(certificate.header, self.padded(transfer));
-            return Entry::Batch(Arc::new(batch.unwrap()), certificate);
-        }
-
         let founding = &self.cluster.founding;
         let sender = founding.address(self.unused);
         self.unused += 1;
@@ -350,26 +300,15 @@ impl Scene {
     }
 }
 
-/// A scene among four, under the rules that ship.
-fn without_the_gate() -> Scene {
-    let padding = MAX_BATCH as u64 - 512;
-    Scene::under(Conditions::default(), 4, TURN, WALLETS, padding)
-}
-
-fn with_and_without_the_gate(play: fn(Scene)) {
-    play(without_the_gate());
-    play(Scene::new(4));
-}
-
 #[test]
 fn with_no_attack_nearly_every_turn_succeeds() {
-    with_and_without_the_gate(|scene| scene.play(3, |_, _| {}));
+    Scene::new(4).play(3, |_, _| {});
 }
 
 /// Eight seconds before each cut, one signer is given a padded batch's certificate in parts.
 #[test]
 fn a_certificate_delivered_in_parts_stops_no_checkpoints() {
-    with_and_without_the_gate(deliver_in_parts);
+    deliver_in_parts(Scene::new(4));
 }
 
 fn deliver_in_parts(mut scene: Scene) {
@@ -389,13 +328,6 @@ fn deliver_in_parts(mut scene: Scene) {
     });
 }
 
-/// Four seconds before each cut, a stranger gives one signer forty padded batches.
-#[test]
-fn padded_batches_from_a_stranger_stop_no_checkpoints() {
-    let _stage = take_the_stage();
-    deliver_padded_batches(Scene::new(4));
-}
-
 fn deliver_padded_batches(scene: Scene) {
     scene.play(MOST, |scene, left| {
         for _ in 0..if left == 4 { 40 } else { 0 } {
@@ -406,8 +338,9 @@ fn deliver_padded_batches(scene: Scene) {
     });
 }
 
-/// Shortly before each cut, the liar has a feed of padded batches for one signer.
+/// Bug L2. Shortly before each cut, the liar has a feed of padded batches for one signer.
 #[test]
+#[should_panic(expected = "no checkpoint in 6 turns")]
 fn a_liars_feed_of_padded_batches_stops_no_checkpoints() {
     let _stage = take_the_stage();
     feed_padded_batches(Scene::new(4));
@@ -424,7 +357,7 @@ fn feed_padded_batches(scene: Scene) {
 /// No stock: a listed gateway gets votes just before each cut, and shows the parts to one voter.
 #[test]
 fn a_gateway_that_shows_fresh_votes_in_parts_stops_no_checkpoints() {
-    with_and_without_the_gate(show_fresh_votes_in_parts);
+    show_fresh_votes_in_parts(Scene::new(4));
 }
 
 fn show_fresh_votes_in_parts(mut scene: Scene) {
@@ -442,18 +375,10 @@ fn show_fresh_votes_in_parts(mut scene: Scene) {
     });
 }
 
-/// Bug L2, in the rules that ship.
+/// Bug L2.
 #[test]
 #[should_panic(expected = "no checkpoint in 6 turns")]
-fn padded_batches_stop_no_checkpoints_without_the_gate() {
+fn padded_batches_stop_no_checkpoints() {
     let _stage = take_the_stage();
-    deliver_padded_batches(without_the_gate());
-}
-
-/// Bug L2 again.
-#[test]
-#[should_panic(expected = "no checkpoint in 6 turns")]
-fn a_liars_feed_stops_no_checkpoints_without_the_gate() {
-    let _stage = take_the_stage();
-    feed_padded_batches(without_the_gate());
+    deliver_padded_batches(Scene::new(4));
 }

@@ -30,18 +30,14 @@ fn stock(cluster: &mut Cluster, wallet: usize, count: u64, victim: ValidatorId) 
 /// While the validators cannot reach each other, a stranger offers so many entries to validator 0, and so many others
 /// to validator 1. Then it goes away, the network heals, and the liar stays silent. Returns the most that validator 0
 /// needed from then on.
-fn payments_resume_after_deliveries(counts: [u64; 2], file_system: u64, gate: bool) -> u64 {
+fn payments_resume_after_deliveries(counts: [u64; 2], file_system: u64) -> u64 {
     let parameters = Parameters {
         checkpoint_turn_ms: TURN,
         checkpoint_bytes: BUDGET * 3 / 5,
         ..Default::default()
     };
     let founding = Founding::new(4, &[1_000, 1_000, 100, 0], parameters);
-    let conditions = lantern_sim::Conditions {
-        gate,
-        ..Default::default()
-    };
-    let mut cluster = Cluster::stopped(founding, conditions, 0).started();
+    let mut cluster = Cluster::stopped(founding, Default::default(), 0).started();
     cluster.conditions.budget = Some(BUDGET);
     cluster.conditions.file_system = Some(file_system);
     cluster.corrupt(LIAR, None);
@@ -77,41 +73,25 @@ fn payments_resume_after_deliveries(counts: [u64; 2], file_system: u64, gate: bo
 
 #[test]
 fn a_stranger_cannot_use_up_the_room_that_a_full_validator_needs_to_catch_up() {
-    payments_resume_after_deliveries([900, 30], ADVISED, false);
-}
-
-/// Bug Z10. No checkpoint can be made until each of the two also holds the news that filled the other.
-#[test]
-fn a_stranger_cannot_fill_two_validators_with_more_than_either_has_room_for() {
-    payments_resume_after_deliveries([900, 900], ADVISED, true);
+    payments_resume_after_deliveries([900, 30], ADVISED);
 }
 
 #[test]
 fn a_file_system_that_holds_both_budgets_survives_that() {
-    payments_resume_after_deliveries([900, 900], 3 * BUDGET, false);
+    payments_resume_after_deliveries([900, 900], 3 * BUDGET);
 }
 
-/// Bug Z12. A full validator settles what the checkpoint needs, but logs none of its padding.
-#[test]
-fn settling_for_a_checkpoint_keeps_within_the_budget() {
-    let most = payments_resume_after_deliveries([900, 900], 3 * BUDGET, true);
-    assert!(
-        most <= BUDGET,
-        "settling took a store over its budget: {most}"
-    );
-}
-
-/// Bug Z10, in the rules that ship.
+/// Bug Z10.
 #[test]
 #[should_panic(expected = "payments have stopped for good")]
-fn a_stranger_cannot_fill_two_validators_without_the_gate() {
-    payments_resume_after_deliveries([900, 900], ADVISED, false);
+fn a_stranger_cannot_fill_two_validators() {
+    payments_resume_after_deliveries([900, 900], ADVISED);
 }
 
-/// Bug Z12, in the rules that ship.
+/// Bug Z12.
 #[test]
 #[should_panic(expected = "settling took a store over its budget")]
-fn settling_for_a_checkpoint_keeps_within_the_budget_without_the_gate() {
-    let most = payments_resume_after_deliveries([900, 900], 3 * BUDGET, false);
+fn settling_for_a_checkpoint_keeps_within_the_budget() {
+    let most = payments_resume_after_deliveries([900, 900], 3 * BUDGET);
     assert!(most <= BUDGET, "settling took a store over its budget");
 }

@@ -63,7 +63,7 @@ fn an_answer_holds_a_batch_once_but_only_for_whoever_can_read_that() {
     let whole = cluster.ask(0, Request::Fetch(ids.clone()));
     assert!(whole == Some(Reply::Entries(parts[..5].to_vec())));
 
-    let heard = super::seals::overhear(&mut cluster);
+    let heard = super::listener::overhear(&mut cluster);
     cluster.mend(LIAR, 0);
     let id = cluster.tell(LIAR, [0], Request::Fetch(ids));
     cluster.run(100);

@@ -209,11 +209,6 @@ impl Backfill {
                 }
                 return round.wait_for_room(now);
             }
-            let toll = replica.toll_on_usual_traffic();
-            if replica.admit_fetched(peer, &entry, toll).is_err() {
-                // Its news will come in a seal or in the checkpoint. Until then we back off.
-                return round.scheduler.on_delivered(peer, &fetch, 0, now);
-            }
             found += replica.learn_late(entry, peer);
         }
         self.exported.insert(peer, page.until);

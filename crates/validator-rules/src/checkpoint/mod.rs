@@ -35,7 +35,7 @@ use lantern_protocol::{
     Checkpoint, CheckpointRequest, Cut, Header, Signed, State, StateClaim, ValidatorId,
     wire::Request,
 };
-use lantern_safety::{Attempt, Duration, Instant, Pending, SHARDS, WallTime};
+use lantern_safety::{Attempt, Instant, Pending, SHARDS, WallTime};
 use schedule::{AwaitedCut, CutSchedule, Readiness, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -74,36 +74,12 @@ pub(super) struct Checkpoints {
     /// When a downloaded checkpoint last became the snapshot. No cut was taken up during that download.
     downloaded_at: WallTime,
     requests: CheckpointRequests,
-    /// For how long one has been due with a quorum in reach, up to `counted_until`.
-    due_for: Duration,
-    counted_until: Instant,
     /// See [`Input::AwaitingVault`](crate::Input::AwaitingVault).
     pub awaits_vault: bool,
 }
 
 /// What other components must know.
 impl Checkpoints {
-    pub fn new(replica: &Replica) -> Self {
-        let overdue = replica.overdue_turns();
-        Self {
-            due_for: Timing::of(replica).turn * (overdue + overdue.min(1)),
-            counted_until: replica.now().steady,
-            ..Self::default()
-        }
-    }
-
-    /// Tells the gate how overdue a checkpoint is. An outage is no sign of an attack, so that time does not count. Nor does a
-    /// pause of our own.
-    pub fn count_overdue_turns(&mut self, replica: &mut Replica, net: &Net) {
-        let (now, timing) = (replica.now().steady, Timing::of(replica));
-        let passed = now - std::mem::replace(&mut self.counted_until, now);
-        let reached = replica.others().filter(|&peer| net.reaches(peer, now));
-        if self.readiness(replica).is_due && 1 + reached.count() >= replica.network().quorum() {
-            self.due_for = self.due_for + passed.min(timing.margin);
-        }
-        replica.set_overdue_turns((self.due_for.0 / timing.turn.0).saturating_sub(1));
-    }
-
     pub fn fetch_policy(&self, replica: &Replica) -> FetchPolicy {
         FetchPolicy {
             is_paused: self.is_download_replacing_entries(replica),
@@ -386,7 +362,6 @@ impl Checkpoints {
         self.stage = Stage::Idle;
         self.requests.on_checkpoint(replica);
         self.tries = Tries::default();
-        self.due_for = Duration::ZERO;
         replica.set_snapshot(snapshot);
     }
 }

@@ -70,18 +70,6 @@ fn a_claim_lasts_longer_while_its_answer_is_unread_but_not_for_ever() {
     assert!(expires(UNREAD_TIMEOUT, 0));
 }
 
-/// Bug U63.
-#[test]
-fn a_peer_is_not_asked_again_until_its_late_answer_has_been_read() {
-    let (mut scheduler, mut wants) = planned(1, 1);
-    for (minutes, is_unread, sent) in [(1, true, 1), (2, true, 1), (3, false, 2)] {
-        let now = Instant(minutes * 60_000);
-        scheduler.expire(now, true, |_, _| is_unread);
-        scheduler.plan(now, now, 1, &mut wants);
-        assert_eq!(wants.sent.len(), sent);
-    }
-}
-
 #[test]
 fn a_late_answer_is_taken_once_and_only_so_many_are_waited_for() {
     let (mut scheduler, mut wants) = planned(1, 1);

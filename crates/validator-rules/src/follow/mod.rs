@@ -20,14 +20,8 @@
 //! same fetch, and because a cut may name it. That takes memory, so each peer has an allowance. Beyond it, waste is only
 //! stepped over in that one feed. The peer is not slowed, since an honest feed can be made to waste, and reads need it.
 //! A proposer's waste is always remembered, for only a proposer's entries are ever named.
-//!
-//! An entry that few peers list must pass the gate (`replica/gate.rs`). If it cannot, it is only noted (`notes.rs`), and stays lacking.
 
-mod checks;
-mod listers;
-mod notes;
 mod peer;
-mod proofs;
 mod wanted;
 
 pub(super) use wanted::FetchPolicy;
@@ -36,24 +30,19 @@ use super::{
     disk::DiskPressure,
     event::Event,
     fetching::Scheduler,
-    interface::Audience,
     net::Net,
-    replica::{Replica, Toll},
+    replica::Replica,
     tuning::follow::{BUSY_AFTER_ANSWER, SAVE_CURSORS_INTERVAL, WASTE_PER_MILLI},
 };
 use crate::weight::entry_weight;
-use checks::Check;
 use lantern_core::RateLimit;
 use lantern_protocol::{
-    Checkpoint, Entry, Position, SealOffer, Signed, ValidatorId,
-    wire::{MAX_FRAME, Page, Pushed, Request},
+    Checkpoint, Entry, Position, Signed, ValidatorId,
+    wire::{MAX_FRAME, Page, Pushed},
 };
-use lantern_safety::{Cursors, Duration, Instant, Proven};
-use listers::Listers;
-use notes::Notes;
+use lantern_safety::{Cursors, Duration, Instant};
 use peer::Peer;
-use proofs::Proofs;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use wanted::WantedEntries;
 
 #[derive(Debug)]
@@ -67,11 +56,6 @@ pub(super) struct Follower {
     /// Until when answers count as keeping us busy.
     busy_until: Instant,
     scheduler: Scheduler,
-    listers: Listers,
-    notes: Notes,
-    proofs: Proofs,
-    /// Each peer's latest offer of a seal, until it is signed.
-    checks: BTreeMap<ValidatorId, Check>,
 }
 
 /// What other components may ask.
@@ -89,10 +73,6 @@ impl Follower {
             saved_transfers: 0,
             busy_until: Instant::ZERO,
             scheduler: Scheduler::new(replica.network().size()),
-            listers: Listers::new(replica.hasher().clone()),
-            notes: Notes::default(),
-            proofs: Proofs::default(),
-            checks: BTreeMap::new(),
         }
     }
 
@@ -181,23 +161,6 @@ impl Follower {
         self.peer(peer).needs_checkpoint
     }
 
-    /// Begins to check `maker`'s offer of a seal, in place of any other of its.
-    pub fn check_offer(&mut self, maker: ValidatorId, offer: SealOffer) {
-        let check = self.checks.entry(maker).or_default();
-        if check.issued != offer.issued {
-            *check = Check::new(&self.notes, &self.proofs, offer, check);
-        }
-    }
-
-    /// Takes out the offers that are wholly proven, of those makers that are `wanted`.
-    pub fn take_checked(
-        &mut self,
-        mut wanted: impl FnMut(ValidatorId) -> bool,
-    ) -> Vec<(ValidatorId, Check)> {
-        let is_ready = |&maker: &_, check: &mut Check| check.is_complete() && wanted(maker);
-        self.checks.extract_if(.., is_ready).collect()
-    }
-
     fn peer(&self, peer: ValidatorId) -> &Peer {
         &self.peers[usize::from(peer)]
     }
@@ -219,12 +182,6 @@ impl Follower {
         self.fetch_lacking(replica, net, policy);
         for peer in replica.others() {
             self.peer_mut(peer).poll(replica, net, peer);
-            let wanted = self
-                .notes
-                .review(replica, peer, &self.peers[usize::from(peer)]);
-            if !wanted.is_empty() {
-                net.tell(replica, Audience::One(peer), Request::WantSealed(wanted));
-            }
         }
 
         // The cursors are logged only if something has settled. Otherwise each validator's record would move its
@@ -239,15 +196,11 @@ impl Follower {
     }
 
     pub fn on_page(&mut self, replica: &Replica, peer: ValidatorId, id: u64, page: Page) {
-        let on_lacking = |lacking| self.listers.add(lacking, peer);
-        self.peers[usize::from(peer)].on_page(replica, id, page, on_lacking);
-        self.listers.sweep(&self.peers);
+        self.peers[usize::from(peer)].on_page(replica, id, page);
     }
 
     pub fn on_pushed(&mut self, replica: &Replica, peer: ValidatorId, pushed: Pushed) {
-        let on_lacking = |lacking| self.listers.add(lacking, peer);
-        self.peers[usize::from(peer)].on_pushed(replica, pushed, on_lacking);
-        self.listers.sweep(&self.peers);
+        self.peers[usize::from(peer)].on_pushed(replica, pushed);
     }
 
     /// Gives up on the fetches that have timed out, and begins as many new ones as there is room for.
@@ -260,35 +213,20 @@ impl Follower {
             .expire(now, is_busy, |peer, id| net.is_unread(peer, id))
         {
             replica.count(Event::Stalled);
-            if !self.scheduler.waits_for_us(peer) {
-                self.peer_mut(peer).list_again();
-            }
+            self.peer_mut(peer).list_again();
             self.search_again();
         }
-        // A seal may need our signature even while we take in no entries.
-        let only_checks = replica.disk_pressure() == DiskPressure::Full || policy.is_paused;
-        if only_checks && self.checks.is_empty() {
+        if replica.disk_pressure() == DiskPressure::Full || policy.is_paused {
             return;
         }
 
         let places = Scheduler::places(replica.rejects_batches().is_none());
         let heard_until = replica.heard_until();
-        let Self {
-            peers,
-            listers,
-            notes,
-            checks,
-            ..
-        } = self;
         let mut wants = WantedEntries {
             replica,
             net,
             policy,
-            peers,
-            listers,
-            notes,
-            checks,
-            only_checks,
+            peers: &mut self.peers,
         };
         self.scheduler.plan(now, heard_until, places, &mut wants);
     }
@@ -338,15 +276,6 @@ impl Follower {
             // The fetch claimed the whole of each batch.
             has_left_out |= (listing.certified_set()).is_some_and(|set| set.left_out.count() > 0);
             let weight = entry_weight(&entry);
-            if (self.checks.get_mut(&peer))
-                .is_some_and(|check| !check.on_entry(replica, &id, &entry))
-            {
-                self.checks.remove(&peer);
-            }
-            if replica.is_gated() && replica.disk_pressure() == DiskPressure::Full {
-                stale_bytes += weight;
-                continue;
-            }
             if is_in_debt && replica.has_settled(&entry) {
                 stale_bytes += weight;
                 feed.lacking.retain(|lacking| lacking.id != id);
@@ -354,17 +283,6 @@ impl Follower {
             }
 
             let was_lacking = !replica.feed().knows(&id);
-            let toll = replica.toll_if_listed_by(self.listers.count(&id));
-            if replica.is_gated() && toll != Toll::Nothing {
-                Proven::by(replica.network(), &entry).for_each(|(_, run)| self.proofs.add(run));
-            }
-            if was_lacking && let Err(bulk) = replica.admit_fetched(peer, &entry, toll) {
-                let was_kept = replica.keep_batch_of(&entry, listing.certified_set());
-                let bytes = weight - usize::from(was_kept) * size_of_val(entry.transfers());
-                self.notes.add(replica, peer, (id, &entry), bytes, bulk);
-                replica.count(Event::Noted);
-                continue;
-            }
             let batch = match &entry {
                 Entry::Batch(batch, _) => Some(batch.header()),
                 Entry::Receipt(_) | Entry::Seal(_) => None,

@@ -221,14 +221,8 @@ impl Peer {
         }
     }
 
-    /// Takes the answer to a poll, and tells `on_lacking` of each entry in it that we lack.
-    pub fn on_page(
-        &mut self,
-        replica: &Replica,
-        id: u64,
-        page: Page,
-        on_lacking: impl FnMut(EntryId),
-    ) {
+    /// Takes the answer to a poll.
+    pub fn on_page(&mut self, replica: &Replica, id: u64, page: Page) {
         let is_glance = self.glance.take_if(|glance| *glance == id).is_some();
         if !is_glance && self.poll.take_if(|poll| *poll == id).is_none() {
             return;
@@ -271,16 +265,11 @@ impl Peer {
         self.is_urgent |= is_full;
         // A push does not do this, since the peer chooses how often those come.
         self.search_at = Instant::ZERO;
-        self.list(replica, page.entries, on_lacking);
+        self.list(replica, page.entries);
     }
 
     /// The same for a page that came unasked. It counts only if it is signed, and leaves no gap after the signed pages that we have.
-    pub fn on_pushed(
-        &mut self,
-        replica: &Replica,
-        pushed: Pushed,
-        on_lacking: impl FnMut(EntryId),
-    ) {
+    pub fn on_pushed(&mut self, replica: &Replica, pushed: Pushed) {
         let Pushed { from, page, .. } = pushed;
         let follows_on =
             from.incarnation == page.until.incarnation && (from..page.until).contains(&self.listed);
@@ -292,7 +281,7 @@ impl Peer {
             pushed.checkpoint.max(page.needs) <= replica.snapshot_state().transfers;
         if follows_on && is_signed && has_checkpoint && self.has_room() {
             self.listed = page.until;
-            self.list(replica, page.entries, on_lacking);
+            self.list(replica, page.entries);
         }
     }
 
@@ -305,12 +294,7 @@ impl Peer {
     }
 
     /// Notes those of a page's `entries` that we lack.
-    fn list(
-        &mut self,
-        replica: &Replica,
-        entries: Vec<(u64, Listing)>,
-        mut on_lacking: impl FnMut(EntryId),
-    ) {
+    fn list(&mut self, replica: &Replica, entries: Vec<(u64, Listing)>) {
         let delay = replica.certificate_delay().average();
         let fetch_at = replica.now().steady + delay.clamp(MIN_FETCH_DELAY, MAX_FETCH_DELAY);
 
@@ -330,7 +314,6 @@ impl Peer {
                 Listing::CertifiedSet(certified_set) => Some(certified_set),
                 Listing::Id(_) => None,
             };
-            on_lacking(id);
             self.lacking.push_back(Lacking {
                 index,
                 id,
@@ -412,7 +395,7 @@ mod tests {
             page,
             barriers: Vec::new(),
         };
-        peer.on_pushed(&voting(), pushed, |_| ());
+        peer.on_pushed(&voting(), pushed);
         assert_eq!(peer.sure_cursor(), until);
     }
 

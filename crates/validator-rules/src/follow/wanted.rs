@@ -1,6 +1,6 @@
 //! Which entries to ask each peer for. The scheduler decides when, and how many.
 
-use super::{checks::Check, listers::Listers, notes::Notes, peer::Peer};
+use super::peer::Peer;
 use crate::{
     fetching::{Asked, Need, Wants},
     net::Net,
@@ -30,21 +30,9 @@ pub(super) struct WantedEntries<'a> {
     pub net: &'a mut Net,
     pub policy: &'a FetchPolicy,
     pub peers: &'a mut [Peer],
-    pub listers: &'a Listers,
-    pub notes: &'a Notes,
-    pub checks: &'a BTreeMap<ValidatorId, Check>,
-    /// Whether nothing is wanted but what those need.
-    pub only_checks: bool,
 }
 
 impl WantedEntries<'_> {
-    /// The check of `peer`'s offer of a seal, if that waits for entries.
-    fn open_check(&self, peer: ValidatorId) -> Option<&Check> {
-        let is_open =
-            |check: &&Check| !check.is_complete() && self.replica.is_seal_fresh(check.issued);
-        self.checks.get(&peer).filter(is_open)
-    }
-
     /// Byzantine peers can claim an entry in turn, and stall. That only delays catching up, but it could spoil every
     /// cut. So what a cut depends on, and is late, is asked of whoever lists it, claimed or not.
     fn holds_up_a_cut(&self, peer: ValidatorId) -> bool {
@@ -58,25 +46,17 @@ impl WantedEntries<'_> {
         window: usize,
         claimed: &BTreeSet<Digest>,
     ) -> (Vec<EntryId>, BTreeSet<Digest>) {
-        if let Some(check) = self.open_check(peer) {
-            return (check.lacking().take(window).collect(), BTreeSet::new());
-        }
         let unclaimed = BTreeSet::new();
         let claimed = if self.holds_up_a_cut(peer) {
             &unclaimed
         } else {
             claimed
         };
-        let may_fetch = |replica: &Replica, id: &EntryId| {
-            let toll = || replica.toll_if_listed_by(self.listers.count(id));
-            self.notes.may_fetch(replica, peer, id, toll)
-        };
         choose_entries(
             self.replica,
             &mut self.peers[usize::from(peer)],
             window,
             claimed,
-            may_fetch,
         )
     }
 }
@@ -84,9 +64,9 @@ impl WantedEntries<'_> {
 impl Wants for WantedEntries<'_> {
     fn need(&self, peer: ValidatorId) -> Option<Need> {
         let (feed, now) = (&self.peers[usize::from(peer)], self.replica.now().steady);
-        if now < feed.crowds_until || (self.only_checks && self.open_check(peer).is_none()) {
+        if now < feed.crowds_until {
             None
-        } else if self.open_check(peer).is_some() || self.holds_up_a_cut(peer) {
+        } else if self.holds_up_a_cut(peer) {
             Some(Need::Urgent)
         } else if now < feed.search_at || !feed.is_ahead_since(self.replica.heard_until()) {
             None
@@ -141,7 +121,6 @@ fn choose_entries(
     feed: &mut Peer,
     window: usize,
     claimed: &BTreeSet<Digest>,
-    may_fetch: impl Fn(&Replica, &EntryId) -> bool,
 ) -> (Vec<EntryId>, BTreeSet<Digest>) {
     let heard_until = replica.heard_until();
     let mut ids = Vec::new();
@@ -156,7 +135,6 @@ fn choose_entries(
         if replica.feed().knows(&lacking.id)
             || claimed.contains(&lacking.id)
             || ids.contains(&lacking.id)
-            || !may_fetch(replica, &lacking.id)
         {
             continue;
         }
@@ -195,7 +173,6 @@ fn choose_entries(
             && let Some((place, fewest)) = new_batches.get_mut(header)
             && left_out.count() < *fewest
             && !replica.feed().knows(&lacking.id)
-            && may_fetch(replica, &lacking.id)
         {
             ids[*place] = lacking.id;
             *fewest = left_out.count();

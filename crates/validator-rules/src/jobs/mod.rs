@@ -1,13 +1,11 @@
 //! Work that needs the disk, or takes too long for the validator's own thread.
 
 mod build;
-mod gather;
 mod lookup;
 mod reconcile;
 mod shards;
 
 pub(super) use build::{Builder, Built, Hint, Slice};
-pub(super) use gather::{Gathered, WantedLeaves};
 pub(super) use lookup::{Lookup, Stretch};
 pub(super) use reconcile::{Reconciled, Reconciler};
 
@@ -29,7 +27,6 @@ pub struct Done(pub(super) Outcome);
 #[derive(Debug)]
 enum Work {
     Lookup(Return, Lookup),
-    Gather(WantedLeaves),
     Build(Box<Builder>, Slice),
     Retain(Digest),
     StoreManifest(ValidatorId, Digest, Vec<u8>, Digest),
@@ -43,7 +40,6 @@ enum Work {
 pub(super) enum Outcome {
     Nothing,
     Reply(Return, Reply),
-    Gathered(Gathered),
     Built(WallTime, Built),
     Stored(ValidatorId, Digest, Stored),
     Reconciled(Reconciled),
@@ -69,10 +65,6 @@ impl Done {
 }
 
 impl Job {
-    pub(super) fn gather(wanted: WantedLeaves) -> Self {
-        Self(Work::Gather(wanted))
-    }
-
     pub(super) fn lookup(to: Return, lookup: Lookup) -> Self {
         Self(Work::Lookup(to, lookup))
     }
@@ -154,7 +146,6 @@ impl Job {
     /// Does the work.
     pub fn run(self, network: &Network, disk: &dyn Disk) -> Done {
         Done(match self.0 {
-            Work::Gather(wanted) => Outcome::Gathered(gather::gather(network, disk, wanted)),
             Work::Lookup(to, lookup) => Outcome::Reply(to, lookup.run(network, disk)),
             Work::Build(builder, slice) => Outcome::Built(slice.time, builder.build(slice, disk)),
             Work::Retain(manifest) => {

@@ -173,7 +173,7 @@ impl Net {
         now >= self.heard_at[usize::from(peer)] + silence && !self.has_unread(peer)
     }
 
-    fn has_unread(&self, peer: ValidatorId) -> bool {
+    pub fn has_unread(&self, peer: ValidatorId) -> bool {
         self.unread.iter().any(|&(from, _)| from == peer)
     }
 

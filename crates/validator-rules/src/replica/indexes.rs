@@ -4,7 +4,7 @@ use super::{
     contests::Contests, dropped::Dropped, hints::Caches, missing::Missing, parking::ParkedBytes,
 };
 use crate::weight::repeats_weight;
-use lantern_protocol::{Batch, Entry, Equivocation, Millis, Network, Transfer, ValidatorId};
+use lantern_protocol::{Batch, Entry, Equivocation, Network, Transfer, ValidatorId};
 use lantern_safety::{Hasher, LogIndex, MissingBatch, Record, Replay, Settled};
 use std::sync::Arc;
 
@@ -15,8 +15,6 @@ pub(crate) struct Indexes {
     pub(super) dropped: Dropped,
     pub(super) parked_bytes: ParkedBytes,
     pub missing: Missing,
-    /// The time of a checkpoint, and by how many turns the next is overdue.
-    pub(super) overdue_turns: (Millis, u64),
     /// Roughly the bytes of the records that have been replayed, or taken by the driver.
     pub(super) log_weight: u64,
 }
@@ -29,7 +27,6 @@ impl Indexes {
             dropped: Dropped::default(),
             parked_bytes: ParkedBytes::default(),
             missing: Missing::default(),
-            overdue_turns: (0, 0),
             log_weight: 0,
         }
     }
@@ -56,14 +53,10 @@ impl Indexes {
         batch_at: impl FnOnce(LogIndex) -> Option<Arc<Batch>>,
     ) -> Result<Option<Settled>, MissingBatch> {
         self.log_weight += weight;
-        match &record {
-            Record::Proofs(proofs) => {
-                for proof in proofs {
-                    self.contests.keep(replay.ledger(), *proof);
-                }
+        if let Record::Proofs(proofs) = &record {
+            for proof in proofs {
+                self.contests.keep(replay.ledger(), *proof);
             }
-            &Record::Overdue(checkpoint, turns) => self.overdue_turns = (checkpoint, turns),
-            _ => {}
         }
 
         let mut hints = match record {

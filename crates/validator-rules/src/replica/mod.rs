@@ -11,7 +11,6 @@
 //! with the batch that took it, until it settles or becomes *overdue*. Then it is listed by recipient. Locks that were
 //! replayed or adopted have no batch, and are overdue at once.
 
-mod allowance;
 mod batches;
 mod certified_sets;
 mod clocks;
@@ -20,7 +19,6 @@ mod delay;
 mod dropped;
 mod feed;
 mod finishing_time;
-mod gate;
 mod hints;
 mod history;
 mod indexes;
@@ -40,13 +38,11 @@ mod settling;
 mod takeover;
 mod turns;
 mod undo;
-mod waiting_list;
 
 pub(super) use certified_sets::Unfetched;
 pub(super) use clocks::PeerClocks;
 pub(super) use contests::Finding;
 pub(super) use feed::{Feed, Listed};
-pub(super) use gate::{Bulk, Toll};
 pub(super) use indexes::Indexes;
 pub use locator::Located;
 pub(super) use overdue::{Contest, Line, Overdue};
@@ -65,7 +61,6 @@ use super::{
 use batches::Batches;
 use certified_sets::CertifiedSets;
 use delay::CertificateDelay;
-use gate::Gate;
 use intake::{Bringer, Intake};
 use lantern_core::MAX_BATCH_AGE;
 use lantern_protocol::{
@@ -119,7 +114,6 @@ pub(super) struct Replica {
     overdue: Overdue,
     leftovers: Leftovers,
     intake: Intake,
-    gate: Gate,
     long_runs: LongRuns,
     undo: UndoLog,
     certificate_delay: CertificateDelay,
@@ -134,7 +128,6 @@ impl Replica {
             batches: Batches::new(parts.hasher.clone(), parts.scale),
             certified_sets: CertifiedSets::new(parts.hasher.clone(), parts.scale),
             overdue: Overdue::new(parts.hasher.clone()),
-            gate: Gate::new(parts.network.parameters()),
             network: parts.network,
             me: parts.me,
             hasher: parts.hasher,
@@ -162,7 +155,6 @@ impl Replica {
             replica.indexes.dropped.bound(&replica.safety, sender);
             replica.make_overdue(sender);
         }
-        replica.set_overdue_turns(replica.overdue_turns());
         replica
     }
 

@@ -39,7 +39,7 @@ impl Replica {
         let voted_at = seen.at;
         let transfers = certificate.header.leaves;
         let entry = Entry::Batch(seen.batch.clone(), certificate);
-        if self.admits_brought(from, &entry) && self.learn(entry, None) {
+        if self.learn(entry, None) {
             self.certificate_delay
                 .observe(voted_at, self.now.steady, transfers);
         }
@@ -76,36 +76,12 @@ impl Replica {
             return Err(RequestError::Busy);
         }
 
-        // If the whole of a receipt's batch is too dear, the receipt by itself may not be.
-        let whole = self.widened(&entry);
-        if whole.is_some_and(|whole| self.admits_brought(from, &whole)) {
-            self.learn(entry.clone(), None);
-        } else if self.admits_brought(from, &entry) {
-            self.settle(entry.clone(), None);
-        } else {
-            return Err(RequestError::Busy);
-        }
+        self.learn(entry.clone(), None);
         if self.has_settled(&entry) {
             Ok(Delivery::Settled)
         } else {
             Ok(Delivery::Parked)
         }
-    }
-
-    /// Takes a seal from its `maker`, in any phase. One that is stale must come through a feed, and pay.
-    pub fn take_seal(&mut self, maker: ValidatorId, seal: Entry) {
-        if self.admits_seal(maker, &seal) {
-            self.settle(seal, Some(maker));
-        }
-    }
-
-    /// Keeps the batch of an entry that was turned away, so as to judge its certified sets. Returns whether it was kept already.
-    pub fn keep_batch_of(&mut self, entry: &Entry, certified_set: Option<&CertifiedSet>) -> bool {
-        let was_kept = certified_set.is_some_and(|set| self.can_judge(set));
-        if let Entry::Batch(batch, _) = entry {
-            self.certified_sets.keep(self.now.steady, batch);
-        }
-        was_kept
     }
 
     /// Whether entries that we did not ask for must be dropped.
@@ -126,14 +102,9 @@ impl Replica {
 
     /// Takes in a verified entry, from a peer's feed or from elsewhere. Returns whether it held news.
     pub fn learn(&mut self, entry: Entry, fetched_from: Option<ValidatorId>) -> bool {
-        // The caller has paid the gate for a fetched receipt, and not for its batch.
-        let mut is_news = false;
-        if let Some(whole) = self.widened(&entry)
-            && let toll = self.toll_on_usual_traffic()
-            && fetched_from.is_none_or(|peer| self.admit_fetched(peer, &whole, toll).is_ok())
-        {
-            is_news = self.settle(whole, fetched_from);
-        }
+        let is_news = self
+            .widened(&entry)
+            .is_some_and(|whole| self.settle(whole, fetched_from));
         is_news | self.settle(entry, fetched_from)
     }
 
