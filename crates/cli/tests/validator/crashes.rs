@@ -5,7 +5,10 @@ use crate::{
     wire::batch,
 };
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
-use lantern_protocol::wire::VoteRefusal;
+use lantern_protocol::{
+    SignedBatch,
+    wire::{Reply, Request, RequestError, VoteRefusal},
+};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
 
@@ -32,10 +35,14 @@ async fn every_vote_that_was_heard_survives_a_kill_in_mid_stream() {
         let runs: Vec<_> = senders
             .map(|sender| (sender, batch(&cluster.run(sender, 0..200, 1))))
             .collect();
-        let mut voting: FuturesUnordered<_> = runs
-            .iter()
-            .map(|run| async { cluster.vote(0, &run.1).await.map(|_| run.0) })
-            .collect();
+        // A busy machine sheds strangers' batches.
+        let vote = async |(sender, batch): &(_, SignedBatch)| loop {
+            match cluster.ask(0, Request::Vote(batch.clone())).await? {
+                Reply::Rejected(RequestError::Busy) => {}
+                reply => return matches!(reply, Reply::Vote { .. }).then_some(*sender),
+            }
+        };
+        let mut voting: FuturesUnordered<_> = runs.iter().map(&vote).collect();
 
         // The other batches are then at every stage between the socket and the disk.
         let first = voting.next().await;
