@@ -348,7 +348,7 @@ impl Init {
             .account
             .or(of_wallet)
             .expect("clap requires one of the two");
-        let network = self.folder.load()?.network;
+        let network = self.folder.genesis()?;
         ensure!(
             network.genesis().test || self.wallet.is_none() || self.send_log_table.is_some(),
             "a service that holds a key needs --send-log-table: the postgres:// URL of a server on another machine, or \
