@@ -7,6 +7,7 @@ import re
 import shutil
 import subprocess
 import time
+import tomllib
 from collections import defaultdict
 from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
@@ -73,6 +74,17 @@ def client(network):
 @pytest.fixture(scope="session")
 def faucet(localnet, client):
     return Wallet(localnet / "wallets/faucet", client)
+
+
+@pytest.fixture
+def places(tmp_path, localnet):
+    """A gateway, an indexer, and a network folder that names no validator, so that no wallet goes round the gateway."""
+    network, genesis, listen = localnet / "network", tmp_path / "network", new_address()
+    genesis.mkdir()
+    shutil.copy(network / "genesis.json", genesis)
+    gateway = tomllib.loads((network / "peers.toml").read_text())["gateways"][0]
+    with running("indexer", "--network", network, "--data", tmp_path / "history", "--listen", listen):
+        yield SimpleNamespace(genesis=genesis, gateway=gateway, indexer=f"http://{listen}")
 
 
 @pytest.fixture
