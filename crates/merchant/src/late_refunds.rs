@@ -93,10 +93,10 @@ async fn refund(merchant: &Merchant, id: &str, since: Millis) -> Result<(), Erro
 async fn send_back(merchant: &Merchant, invoice: &str, payment: &str) -> Result<(), Error> {
     let invoice = merchant.invoice(invoice).await?;
     let payment: Payment = merchant.look_up(payment).await?;
-    // It was paid in time, so only a person can choose between the goods and a refund.
-    let is_overlooked = invoice.exception == Some(Exception::Overlooked);
-    if invoice.status == Status::Open || is_overlooked || !invoice.is_after_closing(payment.made_at)
-    {
+    // If it was paid in time, only a person can choose between the goods and a refund.
+    let may_be_sold = invoice.exception == Some(Exception::Overlooked)
+        || merchant.books.may_be_paid_in_time(&invoice).await?;
+    if invoice.status == Status::Open || may_be_sold || !invoice.is_after_closing(payment.made_at) {
         return Ok(());
     }
     let id = invoice.id.to_string();

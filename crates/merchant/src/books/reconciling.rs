@@ -353,6 +353,9 @@ impl Books {
 
         for mut invoice in overdue {
             let Some(hold) = comparison.hold(&invoice, &write.totals) else {
+                write
+                    .note_unproved_lateness(&invoice, comparison.most_lacking())
+                    .await?;
                 write.expire(invoice);
                 continue;
             };

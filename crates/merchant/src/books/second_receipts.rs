@@ -3,9 +3,12 @@
 //! A transfer can be certified in several batches, each with its own date. **It was made in time if any receipt says
 //! so,** whichever comes first. Otherwise it keeps its first date, so that no statement changes without need.
 //!
+//! So a late date proves nothing: the payer may hold the only receipt that is in time. A payment is proved late only by a
+//! read that began after the deadline and did not count it, as for any that comes after its invoice has expired.
+//!
 //! A payment that was recorded on a short receipt also gets its full one here.
 
-use super::{Write, payments::pack, sql};
+use super::{Books, Write, payments::pack, sql};
 use crate::{
     Error, Invoice,
     records::{Payment, StoredBundle},
@@ -47,7 +50,30 @@ impl Source<'_> {
     }
 }
 
+fn unproved_mark(invoice: &Invoice) -> String {
+    format!("may be in time {}", invoice.id)
+}
+
+impl Books {
+    /// Whether the whole price of the expired `invoice` may have been certified by its deadline.
+    pub async fn may_be_paid_in_time(&self, invoice: &Invoice) -> Result<bool, Error> {
+        Ok(self.mark(&unproved_mark(invoice)).await? > 0)
+    }
+}
+
 impl Write<'_> {
+    /// Notes whether that is so of `invoice`, which is about to expire while the books may be `lacking` so much.
+    pub(super) async fn note_unproved_lateness(
+        &mut self,
+        invoice: &Invoice,
+        lacking: u128,
+    ) -> Result<(), Error> {
+        if invoice.received_late > 0 && invoice.received + lacking >= invoice.amount.into() {
+            self.raise(&unproved_mark(invoice), 1).await?;
+        }
+        Ok(())
+    }
+
     /// Takes in `sightings` of the stored `payments`. Says whether any was news.
     pub(super) async fn reconsider(
         &mut self,

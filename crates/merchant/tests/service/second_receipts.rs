@@ -56,3 +56,28 @@ async fn it_marks_an_expired_invoice_as_overlooked_unless_the_money_has_gone_bac
         assert_eq!(invoice["exception"], exception);
     }
 }
+
+/// Z1832. Invoices are seen to in order, so the refund of a second one shows that the first is done.
+#[tokio::test]
+async fn refund_late_leaves_a_price_that_may_have_been_paid_in_time() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.refund_late = true;
+    shop.restart().await;
+    shop.linger().await;
+    let backup = shop.back_up().await;
+    let connected = shop.disconnect().await;
+    let (id, early) = paid_in_time_and_dated_late(&shop).await;
+    shop.client = connected;
+    shop.restart().await;
+    shop.invoice_once(&id, "status", "expired").await;
+    shop.go_back_to(backup).await;
+    shop.start().await;
+
+    let proved_late = shop.invoice(1).await;
+    shop.invoice_once(&proved_late, "status", "expired").await;
+    shop.pay(&proved_late, 1_100);
+    shop.invoice_once(&proved_late, "refunded", "1100").await;
+    assert_eq!(shop.sent(), [1_100]);
+    shop.insist("/v1/receipts", "k", json!(early)).await;
+    shop.invoice_once(&id, "exception", "overlooked").await;
+}
