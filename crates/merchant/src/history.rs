@@ -6,19 +6,21 @@
 //!
 //! The first indexer is followed all the time, and the
 //! others only during a search, or while the books are in doubt. No indexer is trusted: each payment comes with its receipt.
+//! Nor is its cursor, which may have passed over a payment. So a search reads every indexer's whole list again.
 
 use crate::{Config, Error, Merchant, records::HistoryCursor};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use lantern_client::History;
 use lantern_protocol::{
     Network,
     history::{Direction, Order, Search},
+    time::Backoff,
 };
 use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// How often an indexer that had nothing new is asked again. The feed brings payments sooner, so
 /// this need not be quick.
@@ -26,6 +28,12 @@ const POLL: Duration = Duration::from_secs(1);
 
 /// How long an indexer is tried before the service turns to other things.
 const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long each of a search's passes takes. It grows to hours, so that even the longest list is read to its end.
+const PASS_TIME: Backoff<Duration> = Backoff {
+    first: Duration::from_secs(10),
+    longest: Duration::from_secs(10 << 10),
+};
 
 /// The most that an indexer gives in one page.
 pub const PAGE: u32 = 1_000;
@@ -56,7 +64,7 @@ pub async fn follow(merchant: Arc<Merchant>) -> Result<(), Error> {
 }
 
 async fn follow_one(merchant: &Merchant, indexer: &Indexer, is_first: bool) -> Result<(), Error> {
-    let Merchant { books, config, .. } = merchant;
+    let books = &merchant.books;
     loop {
         let is_searching = merchant.is_searching.load(SeqCst);
         let is_wanted = is_first || is_searching || books.totals().await?.doubted_at.is_some();
@@ -69,14 +77,7 @@ async fn follow_one(merchant: &Merchant, indexer: &Indexer, is_first: bool) -> R
 
         // Read each time, so that a database that has gone back in time takes its cursor back with it.
         let stored = books.find::<HistoryCursor>(&[&indexer.url]).await?.pop();
-        let search = Search {
-            direction: Some(Direction::In),
-            since: books.opened_at(),
-            order: Order::Oldest,
-            cursor: stored.map(|stored| stored.cursor),
-            limit: Some(PAGE),
-            ..Search::account(config.account)
-        };
+        let search = payments(merchant, Order::Oldest, stored.map(|stored| stored.cursor));
         let page = match indexer.history.page(&search).await {
             Ok(page) => page,
             Err(error) => {
@@ -99,5 +100,40 @@ async fn follow_one(merchant: &Merchant, indexer: &Indexer, is_first: bool) -> R
         if !page.more {
             sleep(POLL).await;
         }
+    }
+}
+
+/// The page of the account's payments at `cursor`.
+fn payments(merchant: &Merchant, order: Order, cursor: Option<String>) -> Search {
+    Search {
+        direction: Some(Direction::In),
+        since: merchant.books.opened_at(),
+        order,
+        cursor,
+        limit: Some(PAGE),
+        ..Search::account(merchant.config.account)
+    }
+}
+
+/// Reads all that each indexer lists, from the newest, again and again until it is dropped.
+pub async fn search(merchant: Arc<Merchant>) {
+    for pass in 0.. {
+        let time = PASS_TIME.after(pass);
+        let readings = merchant.indexers.iter().map(|it| read_all(&merchant, it));
+        _ = tokio::join!(timeout(time, join_all(readings)), sleep(time));
+    }
+}
+
+async fn read_all(merchant: &Merchant, indexer: &Indexer) -> Result<(), Error> {
+    let mut search = payments(merchant, Order::Newest, None);
+    loop {
+        let page = indexer.history.page(&search).await?;
+        if !page.bundles.is_empty() {
+            merchant.books.record(&page.bundles).await?;
+        }
+        if !page.more {
+            return Ok(());
+        }
+        search.cursor = Some(page.cursor);
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! A gateway cannot forge a payment, but it can leave one out, and validators prune their feeds. A quorum read proves how
 //! much had been credited when it began, and `proof.rs` works out how much of that the books lack. If the feeds do not
-//! bring it, a search starts at the other gateways, and what that does not find is reported as missing. An invoice expires
+//! bring it, a search starts at gateways and indexers, and what that does not find is reported as missing. An invoice expires
 //! only after a read that began past its deadline has been through this. `books/reconciling.rs` says which stay open even then.
 
-use crate::{Error, Merchant, feed, proof::Proof, records::Totals};
+use crate::{Error, Merchant, feed, history, proof::Proof, records::Totals};
+use futures_util::future::join;
 use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
@@ -75,7 +76,13 @@ async fn counted_twice(merchant: &Merchant, totals: &Totals) -> Result<(u128, u1
 /// Reconciles every few seconds.
 pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
     let books = &merchant.books;
-    let start_search = || AbortOnDropHandle::new(tokio::spawn(feed::search(merchant.clone())));
+    let start_search = || {
+        let both = join(
+            feed::search(merchant.clone()),
+            history::search(merchant.clone()),
+        );
+        AbortOnDropHandle::new(tokio::spawn(both))
+    };
     let mut search = None;
     loop {
         let mut proof = Proof::begin(&merchant).await?;
