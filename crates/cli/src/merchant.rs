@@ -10,7 +10,7 @@ use crate::{
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Client, KeyFile, Wallet};
 use lantern_merchant::{ApiKey, Config, Credited, Endpoint, Enrolment, Merchant, Scope};
-use lantern_net::{Hangups, NetworkFolder, Peers};
+use lantern_net::{Hangups, NetworkFolder};
 use lantern_protocol::{Address, Network};
 use past::may_have_paid_out;
 use rustix::process::geteuid;
@@ -117,10 +117,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let hangups = args.command.is_none().then(Hangups::catch).transpose()?;
     let mut config = Config::load(&args.config)?;
     let network = NetworkFolder::load_genesis(&config.network)?;
-    let peers = NetworkFolder::load_peers(&config.network)?;
     // A gateway puts many recipients in one read, so their proofs have the same signatures.
     let network = Arc::new(network.with_signature_cache(1 << 16));
-    let client = client(&mut config, &network, peers)?;
+    let client = client(&mut config, &network)?;
     match args.command {
         Some(Command::Key(key)) => return key.add(&args.config, config, &client, out),
         Some(Command::Halt) => return halt(config, client, out).await,
@@ -156,13 +155,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let running = merchant.clone();
     let reload = move || -> Result<()> {
         let mut config = Config::load(&args.config)?;
-        anyhow::ensure!(
+        ensure!(
             NetworkFolder::load_genesis(&config.network)?.id() == network.id(),
-            "{}: this is now another network's folder",
+            "{} is now another network's folder",
             config.network.display()
         );
-        let peers = NetworkFolder::load_peers(&config.network)?;
-        let client = self::client(&mut config, &network, peers)?;
+        let client = self::client(&mut config, &network)?;
         Ok(running.reload(config, client)?)
     };
     if let Some(hangups) = hangups {
@@ -173,8 +171,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     Ok(merchant.clone().serve(listener, merchant.router()).await?)
 }
 
-/// A client of the gateways among `peers`. Unless `config` names indexers, it is given theirs.
-fn client(config: &mut Config, network: &Arc<Network>, peers: Peers) -> Result<Client> {
+/// A client of the gateways in the network folder. Unless `config` names indexers, it is given that folder's.
+fn client(config: &mut Config, network: &Arc<Network>) -> Result<Client> {
+    let peers = NetworkFolder::load_peers(&config.network)?;
     if config.indexers.is_empty() {
         config.indexers = peers.indexers;
     }
@@ -254,6 +253,11 @@ fn replace_settings(path: &Path, text: &str) -> std::io::Result<()> {
         .open(&draft);
     let file = match file {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            // A full disk must refuse it before anything is overwritten.
+            append(
+                &path,
+                &"\n".repeat(text.len().saturating_sub(old.len() as usize)),
+            )?;
             let mut file = File::options().write(true).open(&path)?;
             file.write_all(text.as_bytes())?;
             file.set_len(text.len() as u64)?;
@@ -275,6 +279,13 @@ fn write_durably(mut file: File, path: &Path, text: &str) -> std::io::Result<()>
     File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
 
+/// Adds `text` to the file at `path`, or else leaves that as it was.
+fn append(path: &Path, text: &str) -> std::io::Result<()> {
+    let file = File::options().append(true).open(path)?;
+    let length = file.metadata()?.len();
+    write_durably(file.try_clone()?, path, text).inspect_err(|_| _ = file.set_len(length))
+}
+
 impl NewKey {
     fn add(self, path: &Path, mut config: Config, client: &Client, out: Output) -> Result<()> {
         let (key, secret) = ApiKey::generate(self.name, self.scopes);
@@ -282,9 +293,7 @@ impl NewKey {
         let entry = format!("\n[[keys]]\n{}", toml::to_string(&key)?);
         config.keys.push(key);
         config.check(client.network())?;
-        let file = File::options().append(true).open(path);
-        file.and_then(|file| write_durably(file, path, &entry))
-            .with_context(|| cannot_write(path))?;
+        append(path, &entry).with_context(|| cannot_write(path))?;
 
         let prose = format!(
             "{secret}\nOnly its hash is kept, so copy it now. It works once the service has had SIGHUP. To revoke \
@@ -372,6 +381,7 @@ impl Init {
         config.send_log_table = self.send_log_table.clone();
         self.set_opening(&mut config, path).await?;
         config.opening_at_init = Some(Credited(config.opening_balance));
+        config.init_at = Some(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
         // A figure that is given by hand could hide payments of the invoices in a log.
         let goes_on =
             self.opening_balance.is_none() && Merchant::rows_in_table(&config, &network).await? > 0;
@@ -382,10 +392,9 @@ impl Init {
             .create_new(true)
             .mode(0o600)
             .open(path);
-        file.and_then(|file| {
-            write_durably(file, path, &text).inspect_err(|_| _ = std::fs::remove_file(path))
-        })
-        .with_context(|| cannot_write(path))?;
+        let undo = |_: &std::io::Error| _ = std::fs::remove_file(path);
+        file.and_then(|file| write_durably(file, path, &text).inspect_err(undo))
+            .with_context(|| cannot_write(path))?;
         if !goes_on && let Err(error) = Merchant::begin_send_log(&config, &network).await {
             std::fs::remove_file(path)?;
             return Err(error.into());

@@ -145,6 +145,10 @@ fn older_books_keep_their_opening_under_new_settings_and_a_search_can_still_be_g
     for _ in 0..2 {
         assert_eq!(opening(&Shop::serve(&net)), "100007");
     }
+
+    // Z1925.
+    fs::remove_file(net.path("merchant.toml")).unwrap();
+    assert_eq!(opening(&set_up(&net, &options)), "100007");
 }
 
 /// Z1041 and Z1057.
@@ -269,4 +273,59 @@ fn learn_a_run(is_one_withheld: bool) {
             payout["id"]
         );
     }
+}
+
+/// Runs a command that must fail, since no file can grow beyond `bytes`.
+fn run_out_of_room(net: &Net, args: &str, bytes: usize) {
+    let command = net.command(args);
+    let output = std::process::Command::new("sh")
+        .args([
+            "-c",
+            "trap '' XFSZ; exec prlimit --fsize=$0 \"$@\"",
+            &bytes.to_string(),
+        ])
+        .arg(command.get_program())
+        .args(command.get_args())
+        .envs(
+            command
+                .get_envs()
+                .map(|(name, value)| (name, value.unwrap())),
+        )
+        .current_dir(net.path("."))
+        .output()
+        .unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("too large"),
+        "{output:?}"
+    );
+}
+
+/// Z1822 and Z1827.
+#[test]
+fn a_full_disk_leaves_no_part_of_the_settings_or_of_a_key() {
+    let net = Net::prepare("");
+    let init = format!("{INIT} --opening-balance 0");
+    for command in [&init, "merchant key till --scopes invoices"] {
+        let before = fs::read(net.path("merchant.toml")).ok();
+        run_out_of_room(&net, command, before.as_ref().map_or(0, Vec::len) + 20);
+        assert!(
+            fs::read(net.path("merchant.toml")).ok() == before,
+            "`{command}` left a part"
+        );
+        net.run(command).ok();
+    }
+}
+
+/// Z1829.
+#[test]
+fn a_service_needs_no_addresses_of_validators() {
+    let net = Net::start("");
+    let mut folder = lantern_net::NetworkFolder::load(&net.path("localnet/network")).unwrap();
+    folder.peers.validators.clear();
+    folder.save(&net.path("joined")).unwrap();
+    withdraw(
+        &net,
+        &set_up(&net, &format!("{} --network joined", options())),
+        "first",
+    );
 }

@@ -18,7 +18,10 @@ pub(super) async fn fit(
         return Ok(config);
     };
 
-    let name = format!("opening for {at_init}");
+    let name = match config.init_at {
+        Some(time) => format!("opening for {at_init} at {time}"),
+        None => format!("opening for {at_init}"),
+    };
     let noted: Option<u128> = note(db, &name).await?;
     let own = match noted {
         Some(own) => own,
