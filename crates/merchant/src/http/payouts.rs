@@ -130,7 +130,9 @@ pub async fn payouts(
     filter: Options<Filter>,
 ) -> Answer<Vec<Payout>> {
     caller.needs(&[Scope::Read])?;
-    merchant.list(&filter?.0).await.map(Json)
+    let mut page: Vec<Payout> = merchant.list(&filter?.0).await?;
+    merchant.books.explain_wait(&mut page).await?;
+    Ok(Json(page))
 }
 
 /// A payout
@@ -150,7 +152,7 @@ pub async fn payout(
     loop {
         // A loss may end while the look waits, or be noted.
         let before = merchant.books.loss().await?;
-        let payout: Payout = merchant.look_up(&id).await?;
+        let mut payout: Payout = merchant.look_up(&id).await?;
         let after = merchant.books.loss().await?;
         caller.needs(&[Scope::Read, scope_of(&payout)])?;
         // Lists and the dashboard still show it, since the operator needs them to cancel it again.
@@ -158,6 +160,10 @@ pub async fn payout(
             return Err(Error::CatchingUp);
         }
         if !payout.is_pending() || deadline <= Instant::now() {
+            merchant
+                .books
+                .explain_wait(std::slice::from_mut(&mut payout))
+                .await?;
             return Ok(Json(payout));
         }
         sleep(WAIT_INTERVAL).await;
@@ -404,7 +410,12 @@ impl TreasuryView {
         let lane = lane_of(treasury.next_sequence);
         let is_today = treasury.day >= now() / DAY_MS;
         Ok(Self {
-            state: standing.state(),
+            state: match standing.state() {
+                TreasuryState::Signing if books.waits_for_owner().await? => {
+                    TreasuryState::AwaitingOwner
+                }
+                state => state,
+            },
             halted: treasury.halted.clone(),
             balance: totals.explained().saturating_sub(treasury.spent),
             spent_today: if is_today { treasury.spent_today } else { 0 },

@@ -41,6 +41,13 @@ async fn a_payment_by_hand_that_is_being_cancelled_is_not_sent() {
     assert_eq!(shop.count("/v1/payouts?status=signed").await, 0);
     let is_named = async || shop.text("/health").await.contains("lantern cancel");
     eventually(async || is_named().await.then_some(())).await;
+    assert_eq!(shop.state_once_learnt().await, "awaiting_owner");
+    shop.once(
+        &path,
+        "problem",
+        "a payment by hand must first be finished or cancelled",
+    )
+    .await;
 
     shop.committee.certify(by_hand, now());
     shop.committee.holds_transfers.send_replace(false);

@@ -725,7 +725,11 @@ fn payout_actions(
 }
 
 pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
-    let payout: Payout = merchant.look_up(id).await?;
+    let mut payout: Payout = merchant.look_up(id).await?;
+    merchant
+        .books
+        .explain_wait(std::slice::from_mut(&mut payout))
+        .await?;
     let amount = merchant.money(payout.amount.into());
 
     let twin = merchant.books.twin_of(&payout).await?;
