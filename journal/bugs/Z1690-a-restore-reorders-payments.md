@@ -1,6 +1,6 @@
 # Z1690: With two logs in files, a restore announces paid invoices as partial
 
-> 2027-01-09, `d4ce3c25`. Rank 3. **Open.**
+> 2027-01-09, `d4ce3c25`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester of the merchant fixes that followed `d4ce3c25`.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Each log is copied back alone, so an invoice's later payment can be counted before its first.
 
-**Fix.** None has been tried. Each logged payment could say whether its invoice was paid, and when. A log in a table has one order.
+**Fix.** The log marks each payment that followed another and left its invoice paid. Before such a one is copied back, the invoice becomes paid as the log has it, with that `paid_at`.
+Putting payments aside until their predecessors came was rejected, since a retired instance's never do.
 
-**Test.** [`z1690_restore_reorders_payments.py`](../../check/open-bugs/services/z1690_restore_reorders_payments.py) shows it.
+**Cost.** An id in the log for each such payment. Older entries lack it. With two logs, the repeated `invoice.paid` may show a later `received`.
+
+**Test.** `an_invoice_is_paid_as_it_was_whichever_log_is_copied_first`, in [`replays.rs`](../../crates/merchant/tests/service/replays.rs).

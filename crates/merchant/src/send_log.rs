@@ -174,6 +174,9 @@ pub struct Received {
     /// The ids of those that had a reference, and matched nothing. A link that comes later does not make them deposits.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unmatched: BTreeSet<String>,
+    /// The ids of those that followed other payments of their invoices, and left those paid.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub sequels: BTreeSet<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

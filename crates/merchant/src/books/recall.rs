@@ -27,7 +27,7 @@ use super::{
     write_off::stands_for,
 };
 use crate::{
-    Error, Invoice, Payout, PayoutKind, PayoutStatus,
+    Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
     records::{DepositLink, Instance, LastEntry, OutboxRow, Totals},
     send_log::{Cursor, Entry, LoggedLink, SendLog, Switch},
     witness::Verdict,
@@ -352,15 +352,15 @@ impl<'a> Write<'a> {
         let undelivered = latest(stretch.undelivered, |row| row.id.clone());
         sql::put(&mut self.db, &undelivered).await?;
         self.restore_instances(stretch.instances).await?;
-        let expiries = self.restore_invoices(stretch.invoices).await?;
+        let closings = self.restore_invoices(stretch.invoices).await?;
         self.restore_links(stretch.links).await?;
         self.store_invoices().await?;
-        self.restore_payments(stretch.received, &expiries).await?;
+        self.restore_payments(stretch.received, &closings).await?;
         self.store_invoices().await?;
         for mut invoice in
-            sql::find::<Invoice>(&mut self.db, "id", &Vec::from_iter(expiries.keys())).await?
+            sql::find::<Invoice>(&mut self.db, "id", &Vec::from_iter(closings.keys())).await?
         {
-            self.expire_again(&expiries[&invoice.id], &mut invoice);
+            self.expire_again(&closings[&invoice.id], &mut invoice);
             self.invoices.push(invoice);
         }
         self.store_invoices().await?;
@@ -511,16 +511,16 @@ impl<'a> Write<'a> {
         }
     }
 
-    /// Brings back each invoice. Its sums come with its payments and refunds. Gives those that are yet to expire, as they
+    /// Brings back each invoice. Its sums come with its payments and refunds. Gives those that are yet to close, as they
     /// were when they did.
     async fn restore_invoices(
         &mut self,
         mut logged: Vec<Invoice>,
     ) -> Result<HashMap<Reference, Invoice>, Error> {
-        // Another instance's old entry may follow this one's expiry of the same invoice.
+        // Another instance's old entry may follow this one's closing of the same invoice.
         logged.reverse();
-        logged.sort_by_key(|invoice| invoice.expired_at.is_some());
-        let mut expiries = HashMap::new();
+        logged.sort_by_key(|invoice| (invoice.expired_at.is_some(), invoice.paid_at.is_some()));
+        let mut closings = HashMap::new();
         let logged = latest(logged, |invoice| invoice.id);
         let ids: Vec<_> = logged.iter().map(|invoice| invoice.id).collect();
         let found = sql::find::<Invoice>(&mut self.db, "id", &ids).await?;
@@ -552,12 +552,12 @@ impl<'a> Write<'a> {
                     ..Invoice::new(logged.terms(), key, logged.created_at)
                 }
             });
-            if logged.expired_at.is_some() && invoice.expired_at.is_none() {
-                expiries.insert(logged.id, logged);
+            if logged.status != Status::Open && invoice.status == Status::Open {
+                closings.insert(logged.id, logged);
             }
             self.invoices.push(invoice);
         }
-        Ok(expiries)
+        Ok(closings)
     }
 
     /// Brings back each link, with its latest metadata. Another log may have brought later metadata already.

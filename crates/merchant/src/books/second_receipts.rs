@@ -118,6 +118,7 @@ impl Write<'_> {
                     issued: Some(payment.made_at),
                     returned: Default::default(),
                     unmatched: Default::default(),
+                    sequels: Default::default(),
                 });
             }
         }

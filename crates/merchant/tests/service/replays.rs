@@ -177,3 +177,33 @@ async fn a_list_goes_on_after_a_discovered_payout_that_has_been_resolved() {
         .await;
     assert_eq!(path_of(&page[0]), later);
 }
+
+/// Z1690. One instance has recorded the first payment, and the other the rest.
+#[tokio::test]
+async fn an_invoice_is_paid_as_it_was_whichever_log_is_copied_first() {
+    let mut shop = Shop::open().await;
+    let backup = shop.back_up().await;
+    let id = shop.invoice(900).await;
+    let hand_in = async |shop: &Shop, amount| {
+        let receipt = shop.committee.certify(shop.transfer(&id, amount), now());
+        shop.insist("/v1/receipts", "k", json!(receipt)).await;
+    };
+    hand_in(&shop, 1_000).await;
+    // The other instance copies the last write of this one.
+    shop.invoice(900).await;
+    shop.start_apart("b").await;
+    hand_in(&shop, 300).await;
+    hand_in(&shop, 1_000).await;
+    let before = shop.invoice_once(&id, "received", "2300").await;
+
+    shop.go_back_to(backup).await;
+    shop.start_apart("b").await;
+    shop.start_apart("a").await;
+    let after = shop.invoice_once(&id, "received", "2300").await;
+    assert_eq!(after["paid_at"], before["paid_at"]);
+    for (kind, times) in [("partial", 0), ("paid", 1)] {
+        let path = format!("/v1/events?type=invoice.{kind}");
+        let told = eventually(async || shop.get(&path).await.as_array().map(Vec::len)).await;
+        assert_eq!(told, times, "{kind}");
+    }
+}
