@@ -8,8 +8,11 @@ use super::{
     payouts::PayoutWrite,
     write_off::{slots_of, stands_for},
 };
-use crate::{Error, Payout, PayoutKind};
-use std::{collections::BTreeMap, ops::Range};
+use crate::{Error, Payout, PayoutKind, Vouched};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 /// The name of those notes among the cursors.
 const NAME: &str = "logged lines";
@@ -65,6 +68,41 @@ impl PayoutWrite<'_> {
             }
         }
         store(&mut self.inner.db, NAME, &noted).await
+    }
+
+    /// Gives each payout that this write has confirmed in `slots` the date of the noted line that stood for it, and takes its
+    /// amount out of that. So no recorded period's total changes.
+    pub(super) async fn date_as_written_off(&mut self, slots: &BTreeSet<u64>) -> Result<(), Error> {
+        let mut noted: Vec<Payout> = note(&mut self.inner.db, NAME).await?;
+        let mut has_changed = false;
+        for line in &mut noted {
+            // One that was vouched for has been taken out already.
+            let is_part = |it: &&Payout| {
+                it.vouched_as != Some(Vouched::Paid)
+                    && it
+                        .sequence
+                        .is_some_and(|slot| slots.contains(&slot) && stands_for(line, slot))
+            };
+            let parts = Vec::from_iter(self.changed().filter(is_part).cloned());
+            for part in &parts {
+                line.amount = line.amount.saturating_sub(part.amount);
+                self.save(
+                    Some(part),
+                    Payout {
+                        confirmed_at: line.confirmed_at,
+                        ..part.clone()
+                    },
+                );
+            }
+            if !parts.is_empty() {
+                self.inner.entry.payouts.push(line.clone());
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            store(&mut self.inner.db, NAME, &noted).await?;
+        }
+        Ok(())
     }
 
     /// Records again the noted lines whose slots are all among `settled`, and takes those out of it. `holders` are the payouts

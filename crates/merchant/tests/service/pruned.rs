@@ -590,3 +590,48 @@ async fn a_restore_keeps_the_sum_the_date_and_the_closing_of_a_line() {
         assert_eq!(shop.sent(), [70, 10, 20]);
     }
 }
+
+/// Z1689. The service has a receipt for only the first of two transfers, once that is all that the ledger shows.
+#[tokio::test]
+async fn a_write_off_stays_in_its_period_though_restored_books_find_a_part_of_it() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    shop.stop().await;
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
+    let [_, second] = [(0, 70), (1, 30)].map(|(sequence, amount)| {
+        let by_hand = Transfer {
+            sender: shop.config.account,
+            sequence,
+            recipient: key(7).address(),
+            ..shop.transfer(NO_REFERENCE, amount)
+        };
+        *shop.committee.certify(by_hand, now()).transfer()
+    });
+    shop.committee.pruned_below.send_replace(2);
+    shop.start().await;
+    write_off(&shop).await;
+    let date = eventually(async || shop.get("/v1/payouts").await[0]["confirmed_at"].as_u64()).await;
+
+    shop.go_back_to(backup).await;
+    shop.committee
+        .ledger
+        .send_modify(|ledger| _ = ledger.remove(&second.slot()));
+    shop.committee.pruned_below.send_replace(0);
+    shop.start().await;
+    let first_of = async |kind: &str| {
+        shop.get(&format!("/v1/payouts?kind={kind}"))
+            .await
+            .get(0)
+            .cloned()
+    };
+    let found = eventually(async || first_of("discovered").await).await;
+    shop.committee.pruned_below.send_replace(2);
+    shop.committee.certify(second, now());
+    let rest = eventually(async || {
+        shop.act("/v1/treasury", "write-off").await;
+        first_of("written_off").await
+    })
+    .await;
+    let lines = [found, rest].map(|it| json!([it["amount"], it["confirmed_at"]]));
+    assert_eq!(lines, [json!(["70", date]), json!(["30", date])]);
+}
