@@ -1,9 +1,9 @@
 //! Receipts that payers hand in. One is final by itself, so a till with no connection can take it. But its money cannot be
-//! spent until validators hold it, so one that cannot be delivered at once is kept, and delivered when they can be reached.
+//! spent until validators hold it, so it is kept from before it counts until it has been delivered.
 //! A receipt that the books have set aside is kept in the same way, until they have counted it too.
 
 use crate::{Error, Merchant, records::Payment};
-use lantern_protocol::{Bundle, Receipt, Verify};
+use lantern_protocol::{Bundle, Receipt, Verified, Verify};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -14,8 +14,7 @@ const AT_ONCE: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_secs(2);
 
 impl Merchant {
-    /// Checks `receipt`, and gives it to the books. Says whether they now have its payment.
-    pub(crate) async fn count_receipt(&self, receipt: &Receipt) -> Result<bool, Error> {
+    fn check_receipt(&self, receipt: &Receipt) -> Result<Verified<Bundle>, Error> {
         let bundle = Bundle {
             inclusions: vec![receipt.inclusion.clone()],
             certificate: receipt.certificate.clone(),
@@ -26,7 +25,12 @@ impl Merchant {
         if receipt.transfer().recipient != self.config.account {
             return Err(Error::BadReceipt("is for a payment to someone else"));
         }
-        if self.books.record(&[bundle]).await? > 0 {
+        Ok(bundle)
+    }
+
+    /// Checks `receipt`, and gives it to the books. Says whether they now have its payment.
+    async fn count_receipt(&self, receipt: &Receipt) -> Result<bool, Error> {
+        if self.books.record(&[self.check_receipt(receipt)?]).await? > 0 {
             return Ok(true);
         }
         let id = [Payment::id_of(receipt.transfer().slot()).into()];
@@ -34,12 +38,20 @@ impl Merchant {
         Ok(!known.is_empty())
     }
 
-    /// Delivers `receipt`, or else sees to it that it will be.
-    pub(crate) async fn deliver_soon(&self, receipt: &Receipt) -> Result<(), Error> {
-        match timeout(AT_ONCE, self.client.deliver(receipt)).await {
-            Ok(Ok(_)) => Ok(()),
-            _ => self.books.owe_delivery(receipt).await,
+    /// Records `receipt`, and delivers it, or else sees to it that it will be.
+    pub(crate) async fn take_receipt(&self, receipt: &Receipt) -> Result<Payment, Error> {
+        self.check_receipt(receipt)?;
+        self.books.owe_delivery(receipt).await?;
+        if !self.count_receipt(receipt).await? {
+            return Err(Error::CatchingUp);
         }
+        let payment: Payment = self
+            .look_up(&Payment::id_of(receipt.transfer().slot()))
+            .await?;
+        if let Ok(Ok(_)) = timeout(AT_ONCE, self.client.deliver(receipt)).await {
+            self.books.note_delivered(&payment.id).await?;
+        }
+        Ok(payment)
     }
 }
 

@@ -108,7 +108,7 @@ pub struct Entry {
     /// When `refund_late` was last changed, and to what.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refund_late: Option<(Millis, bool)>,
-    /// Receipts that were handed in, and could not be delivered at once.
+    /// Receipts that were handed in or set aside, and may be yet to be delivered.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub undelivered: Vec<Undelivered>,
     /// The marks that were raised (`books/marks.rs`).

@@ -5,8 +5,11 @@
 //! customer. It does so only if the money comes from the account that the withdrawal paid. By chance, another reference
 //! names one of a million withdrawals once in 2³⁶.
 
-use super::{Write, sql};
-use crate::{Error, Payout, PayoutKind, records::Payment};
+use super::{Write, lane_notes::note, payouts::Change, sql};
+use crate::{
+    Error, Payout, PayoutKind,
+    records::{Kind, Payment},
+};
 use lantern_protocol::{Address, Digest, Reference, Slot, Transfer};
 use std::{collections::BTreeMap, ops::Range};
 
@@ -31,14 +34,57 @@ pub fn refund_id(key: &str, slot: Slot) -> Reference {
 
 /// The sequence number of its recipient's payment that `transfer` returns, if it is a refund.
 pub(super) fn returned_sequence(transfer: &Transfer) -> Option<u64> {
-    let mut id = Some(transfer.reference).filter(|&id| Payout::is_id(id))?;
-    mask(&mut id, transfer.recipient);
+    unmasked(transfer.reference, transfer.recipient)
+}
+
+fn unmasked(reference: Reference, payer: Address) -> Option<u64> {
+    let mut id = Some(reference).filter(|&id| Payout::is_id(id))?;
+    mask(&mut id, payer);
     let mut sequence = [0; 8];
     sequence[..SEQUENCE.len()].copy_from_slice(&id.0[SEQUENCE]);
     Some(u64::from_le_bytes(sequence))
 }
 
 impl Write<'_> {
+    /// Credits what came back before `changes` told the books whose withdrawals those were, unless it has been refunded.
+    /// A mark lets a restore do just the same.
+    pub(super) async fn claim_returns(&mut self, changes: &[Change]) -> Result<(), Error> {
+        let whose = |it: &Payout| Some(((it.sequence?, it.recipient), it.customer.clone()?));
+        let is_news = |it: &&Change| {
+            it.latest.confirmed_at.is_some() && it.stored.as_ref().and_then(whose).is_none()
+        };
+        let paid = BTreeMap::from_iter(
+            changes
+                .iter()
+                .filter(is_news)
+                .filter_map(|it| whose(&it.latest)),
+        );
+        let shops = Vec::from_iter(paid.keys().map(|&(_, shop)| shop));
+        let found = sql::find::<Payment>(
+            &mut self.db,
+            "invoice IS NULL AND customer IS NULL AND sender",
+            &shops,
+        )
+        .await?;
+        for mut payment in
+            BTreeMap::from_iter(found.into_iter().map(|it| (it.number, it))).into_values()
+        {
+            let sequence = unmasked(payment.reference, self.totals.id);
+            let Some(customer) = sequence.and_then(|it| paid.get(&(it, payment.sender))) else {
+                continue;
+            };
+            let mark = format!("returned {}", payment.id);
+            let is_due = self.is_logged && payment.refundable() == payment.amount;
+            if is_due || note::<u128>(&mut self.db, &mark).await? > 0 {
+                payment.customer = Some(customer.clone());
+                self.tell(Kind::DepositReceived, &payment);
+                self.raise(&mark, 1).await?;
+                sql::put(&mut self.db, &[payment]).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The customer of each of `transfers` that returns a customer's withdrawal, by its id as a payment.
     pub(super) async fn returns_among(
         &mut self,

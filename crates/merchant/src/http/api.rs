@@ -27,6 +27,9 @@ use utoipa::{IntoParams, ToSchema};
 /// The longest that a request may wait for a change. Proxies commonly cut one off after a minute.
 const MAX_WAIT_SECONDS: u64 = 60;
 
+/// How often an invoice that someone waits on is looked up. Another instance's writes wake nobody here.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
+
 /// An invoice, with the ways to pay it.
 #[derive(Serialize, ToSchema)]
 pub struct Payable {
@@ -106,7 +109,9 @@ pub async fn invoice(
         if invoice.status != Status::Open || deadline <= Instant::now() {
             return payable(&merchant, invoice);
         }
-        timeout_at(deadline, changes.changed()).await.ok();
+        timeout_at(deadline.min(Instant::now() + LOOK_AGAIN), changes.changed())
+            .await
+            .ok();
     }
 }
 
@@ -270,14 +275,7 @@ pub async fn take_receipt(State(merchant): Service, caller: Key, body: Bytes) ->
         return Err(Error::Invalid("A string in the body is too long.".into()));
     }
     let Json(receipt) = Json::<Receipt>::from_bytes(&body)?;
-    if !merchant.count_receipt(&receipt).await? {
-        return Err(Error::CatchingUp);
-    }
-    let id = Payment::id_of(receipt.transfer().slot());
-    let payment = merchant.look_up(&id).await?;
-
-    merchant.deliver_soon(&receipt).await?;
-    Ok(Json(payment))
+    merchant.take_receipt(&receipt).await.map(Json)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -39,6 +39,8 @@ struct Card<'a> {
     state: &'static str,
     left_ms: u64,
     owed: u128,
+    /// Whether the shop has chosen to keep that.
+    is_kept: bool,
     link: String,
 }
 
@@ -54,6 +56,9 @@ impl<'a> Card<'a> {
         let owed = merchant
             .for_the_public(merchant.books.owed(&invoice))
             .await?;
+        let id = invoice.id.to_string();
+        let dismissal = merchant.books.is_dismissed(&id, invoice.received);
+        let is_kept = owed > 0 && merchant.for_the_public(dismissal).await?;
         let left_ms = invoice.expires_at.saturating_sub(now());
         let state = match invoice.status {
             Status::Open if invoice.hold.is_some() => "held",
@@ -69,6 +74,7 @@ impl<'a> Card<'a> {
             state,
             left_ms,
             owed,
+            is_kept,
             link,
         })
     }

@@ -18,7 +18,7 @@ use axum::{
 use lantern_protocol::{Address, Receipt, Reference, decimal};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 /// How often a payout that someone waits on is looked up. Another instance may be the one that confirms it.
@@ -396,7 +396,17 @@ impl TreasuryView {
         if standing.treasury.halted.is_some() && standing.absent.is_empty() {
             standing = books.shown(|| books.standing()).await?;
         }
-        let (totals, _) = crate::reconcile::checked_totals(merchant, READ_TIMEOUT).await?;
+        // Books that are catching up may lack transfers either way.
+        let by_quorum = async {
+            let is_whole = standing.is_current() && standing.is_surveyed;
+            let read = (!is_whole).then(|| timeout(READ_TIMEOUT, merchant.counters()))?;
+            let counters = read.await.ok()?.ok()?;
+            Some(counters.credited.saturating_sub(counters.paid))
+        };
+        let (totals, by_quorum) = tokio::join!(
+            crate::reconcile::checked_totals(merchant, READ_TIMEOUT),
+            by_quorum
+        );
         let treasury = &standing.treasury;
 
         let view = |checked_in| {
@@ -417,7 +427,7 @@ impl TreasuryView {
                 state => state,
             },
             halted: treasury.halted.clone(),
-            balance: totals.explained().saturating_sub(treasury.spent),
+            balance: by_quorum.unwrap_or(totals?.0.explained().saturating_sub(treasury.spent)),
             spent_today: if is_today { treasury.spent_today } else { 0 },
             next_sequence: treasury.next_sequence,
             certified_below: treasury.certified_below,
