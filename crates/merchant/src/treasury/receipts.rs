@@ -46,6 +46,8 @@ impl Merchant {
 
 /// Fetches those that learning left out, before validators prune them. They prune the oldest first.
 pub async fn fetch_receipts(merchant: Arc<Merchant>) -> Result<(), Error> {
+    // A round ends at a failure, and the next goes on below that. So one that nobody has keeps no older one waiting.
+    let mut failed = None;
     loop {
         sleep(PATIENCE).await;
         for id in merchant.books.short_sales().await? {
@@ -63,8 +65,10 @@ pub async fn fetch_receipts(merchant: Arc<Merchant>) -> Result<(), Error> {
                 merchant.books.record(bundle.ok().as_slice()).await?;
             }
         }
-        for sequence in merchant.books.receipts_to_come().await?.into_iter().rev() {
+        let to_come = merchant.books.receipts_to_come().await?;
+        for &sequence in to_come.range(..failed.take().unwrap_or(u64::MAX)).rev() {
             if merchant.fetch_receipt(sequence).await.is_err() {
+                failed = Some(sequence);
                 break;
             }
         }

@@ -2,7 +2,7 @@
 
 use crate::{
     gateway::now,
-    shop::{Shop, serve},
+    shop::{Shop, eventually, path_of, serve},
 };
 use axum::{Json, Router, extract::Query, routing::get};
 use lantern_protocol::{
@@ -53,4 +53,25 @@ async fn a_payment_that_an_indexer_left_out_of_one_page_is_found() {
     shop.hold_all_reads(false);
 
     shop.invoice_once(&id, "status", "paid").await;
+}
+
+/// Z1931.
+#[tokio::test]
+async fn a_receipt_that_nobody_has_keeps_no_older_one_from_being_fetched() {
+    let mut shop = Shop::funded(1_000).await;
+    let path = path_of(&shop.paid("w", 100).await);
+    let log = shop.send_log("a").join("entries-0000000000");
+    let kept = || {
+        std::fs::read_to_string(&log)
+            .unwrap()
+            .matches("payout_bundles")
+            .count()
+    };
+    let before = kept();
+    // What the receipt of a later transfer in their run leaves in the books.
+    shop.execute("DELETE FROM payout_bundles; INSERT INTO history_cursors VALUES ('receipts to come', '[0, 1]')").await;
+    eventually(async || (kept() > before).then_some(())).await;
+    shop.disconnect().await;
+    shop.says_once(&format!("{path}/receipt"), "inclusion")
+        .await;
 }
