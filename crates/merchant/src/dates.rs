@@ -35,3 +35,11 @@ pub fn parse_time(text: Option<&str>, offset: Offset) -> Result<Option<i64>, Err
             .as_millisecond(),
     ))
 }
+
+/// Refuses a period with nothing in it, which is usually one that was meant to include its last day.
+pub fn check_period(from: Option<i64>, until: Option<i64>) -> Result<(), Error> {
+    let advice = "`until` is the day after the last, so it must come after `from`.";
+    (from.unwrap_or(0) < until.unwrap_or(i64::MAX))
+        .then_some(())
+        .ok_or(Error::Invalid(advice.into()))
+}

@@ -6,7 +6,7 @@ use crate::{
     Error, Invoice, Merchant, Payout, PayoutKind, Scope,
     answers::patiently,
     books::PAGE,
-    dates::{parse_offset, parse_time},
+    dates::{check_period, parse_offset, parse_time},
     now,
     reconcile::checked_totals,
     records::Payment,
@@ -176,11 +176,7 @@ pub async fn respond(
     let offset = parse_offset(offset.as_deref())?;
     let from = parse_time(from.as_deref(), offset)?.unwrap_or(0);
     let until = parse_time(until.as_deref(), offset)?.unwrap_or(i64::MAX);
-    if from >= until {
-        return Err(Error::Invalid(
-            "`until` is the day after the last, so it must come after `from`.".into(),
-        ));
-    }
+    check_period(Some(from), Some(until))?;
     let from = Millis::try_from(from).unwrap_or(0);
     merchant.caught_up(true).await?;
     match (dated, Millis::try_from(until)) {

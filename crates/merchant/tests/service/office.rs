@@ -761,3 +761,61 @@ async fn a_restore_does_not_undo_a_logout() {
         StatusCode::SEE_OTHER
     );
 }
+
+/// T17.
+#[tokio::test]
+async fn the_dashboard_offers_only_what_can_be_done_and_says_how_it_stands() {
+    let shop = Shop::funded(1_000).await;
+    let visitor = Visitor::owner_of(&shop).await;
+    let has = async |path: &str, words: &str| {
+        visitor
+            .send(path, None)
+            .await
+            .text()
+            .await
+            .unwrap()
+            .contains(words)
+    };
+    let id = shop.invoice(900).await;
+    shop.pay(&id, 600);
+    let first = shop.payment_of(&id).await;
+    let (invoice, payment) = (
+        format!("invoices/{id}"),
+        format!("payments/{}", first.as_str().unwrap()),
+    );
+    let mut found = vec![!has(&payment, "Send refund").await];
+
+    shop.pay(&id, 600);
+    shop.invoice_once(&id, "status", "paid").await;
+    found.extend([
+        has(&payment, "Send refund").await,
+        has(&invoice, "(row 2)").await,
+    ]);
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    let refund = shop
+        .insist(
+            "/v1/refunds",
+            "r",
+            json!({"payment": first, "amount": "200"}),
+        )
+        .await;
+    found.push(
+        has(
+            &format!("payouts/{}", refund["id"].as_str().unwrap()),
+            "signing is halted",
+        )
+        .await,
+    );
+
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.invoice_once(&id, "refunded", "200").await;
+    found.push(!has("invoices", "Partly refunded").await);
+    found.push(
+        has(
+            "payments?from=2027-01-01&until=2027-01-01",
+            "day after the last",
+        )
+        .await,
+    );
+    assert_eq!(found, [true; 6]);
+}

@@ -11,12 +11,14 @@ use crate::{
     Error, Exception, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Status, Vouched,
     books::{Concern, Filter, Listed, TreasuryState},
     caller::Caller,
+    dates::{check_period, parse_time},
     http::{health::troubles, payouts::TreasuryView},
     now,
     orders::scope_of,
     owed::{left_to_refund, refund_basis},
     records::{DepositLink, Metadata, Payment},
 };
+use jiff::tz::Offset;
 use lantern_client::format_amount;
 use reqwest::Url;
 
@@ -286,6 +288,9 @@ pub async fn list(
         ..newest(ROWS_IN_A_LIST)
     };
 
+    let time = |text: &Option<String>| parse_time(text.as_deref(), Offset::UTC);
+    check_period(time(&filter.from)?, time(&filter.until)?)?;
+
     let mut actions = Vec::new();
     let (table, hint, statuses) = match section {
         "invoices" => (
@@ -461,7 +466,9 @@ fn refund_form(
         basis: refund_basis(payment, invoice, forgotten),
         ..Action::new(Verb::Refund, &payment.id, label, explanation)
     };
-    (left > 0 && caller.has(Scope::Refunds) && merchant.wallet.is_some()).then_some(form)
+    let is_closed = invoice.is_none_or(|it| it.status != Status::Open);
+    (left > 0 && is_closed && caller.has(Scope::Refunds) && merchant.wallet.is_some())
+        .then_some(form)
 }
 
 /// The button that dismisses `concern`, if there is one, and `caller` may.
@@ -501,12 +508,13 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
             None => Vec::new(),
         };
         let excess = excess(merchant, Some(&invoice), &forgotten).await?;
-        for payment in &payments {
+        for (index, payment) in payments.iter().enumerate() {
             let label = match payments.len() {
                 1 => "Refund".into(),
                 _ => format!(
-                    "Refund the payment of {}",
-                    merchant.money(payment.amount.into())
+                    "Refund the payment of {} (row {})",
+                    merchant.money(payment.amount.into()),
+                    index + 1
                 ),
             };
             actions.extend(refund_form(
@@ -782,9 +790,9 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         .with_metadata(&payout.metadata);
 
     let is_refund = payout.kind == PayoutKind::Refund;
-    let problem = payout
-        .problem
-        .iter()
+    let is_halted = merchant.books.standing().await?.treasury.halted.is_some();
+    let halt = (is_halted && payout.is_cancellable()).then_some("signing is halted");
+    let problem = (payout.problem.as_deref().into_iter().chain(halt))
         .map(|problem| format!("It is waiting, because {problem}."));
     Ok(Page {
         section: Some(if is_refund { "refunds" } else { "payouts" }),

@@ -29,6 +29,14 @@ pub struct Frame<'a> {
     pub page: Page,
 }
 
+impl Frame<'_> {
+    /// What a browser takes for an amount. It keeps the form open if that is mistyped.
+    fn amount_pattern(&self) -> String {
+        let decimals = self.merchant.client.network().genesis().decimals;
+        format!(r" *[0-9]*(\.[0-9]{{0,{decimals}}}0*)? *")
+    }
+}
+
 #[derive(Default)]
 pub struct Page {
     /// The path of the section that it belongs to.
@@ -228,7 +236,11 @@ pub fn invoice_badge(invoice: &Invoice) -> Cell {
         _ if invoice.received > 0 && invoice.refunded == invoice.received => {
             Cell::badge("refunded", "badge")
         }
-        (Status::Paid, ..) if invoice.refunded > 0 => Cell::badge("partly_refunded", "badge good"),
+        (Status::Paid, ..)
+            if invoice.refunded > invoice.received.saturating_sub(invoice.amount.into()) =>
+        {
+            Cell::badge("partly_refunded", "badge good")
+        }
         (Status::Paid, ..) => Cell::badge(status, "badge good"),
         (Status::Open, ..) => Cell::badge(status, "badge busy"),
         (Status::Expired, ..) => Cell::badge(status, "badge"),
