@@ -177,6 +177,9 @@ pub struct Received {
     /// The ids of those that followed other payments of their invoices, and left those paid.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub sequels: BTreeSet<String>,
+    /// Whether it is a second receipt, which showed that a late payment was in time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dates_again: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

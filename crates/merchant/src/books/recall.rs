@@ -355,8 +355,11 @@ impl<'a> Write<'a> {
         let closings = self.restore_invoices(stretch.invoices).await?;
         self.restore_links(stretch.links).await?;
         self.store_invoices().await?;
-        self.restore_payments(stretch.received, &closings).await?;
-        self.store_invoices().await?;
+        // A step takes in second receipts last, so each ends one.
+        for received in stretch.received.split_inclusive(|it| it.dates_again) {
+            self.restore_payments(received, &closings).await?;
+            self.store_invoices().await?;
+        }
         for mut invoice in
             sql::find::<Invoice>(&mut self.db, "id", &Vec::from_iter(closings.keys())).await?
         {

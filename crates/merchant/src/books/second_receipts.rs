@@ -106,7 +106,8 @@ impl Write<'_> {
                 sql::put(&mut self.db, &[StoredBundle { id, bytes }]).await?;
             }
             let invoice = self.invoice_of(payment).await?;
-            if self.date_again(payment, &invoice, sighting).await? || bundle.is_some() {
+            let dates_again = self.date_again(payment, &invoice, sighting).await?;
+            if dates_again || bundle.is_some() {
                 has_news = true;
                 // This entry may be copied back before the one that has the payment.
                 self.entry.invoices.push(invoice.clone());
@@ -119,6 +120,7 @@ impl Write<'_> {
                     returned: Default::default(),
                     unmatched: Default::default(),
                     sequels: Default::default(),
+                    dates_again,
                 });
             }
         }
