@@ -50,3 +50,6 @@ The first row had a twin, [Z171](Z171-a-write-off-is-no-loss.md).
 
 Another reviewer found the argument for the first case sound, and tried the second with the minute dropped. Of 77 tests of machines and restores, on SQLite, two changed. The second case no longer denied its invoice.
 But in Z113's test a service that had lost nothing gave 503 for a waiting payout. So that case is a choice between the two bugs, and is not impossible to close. The minute was kept.
+
+## What is open
+With the log in files, `a_cancellation_on_another_machine_holds_on_the_first` is expected to fail. A moved log halts, and resuming now sends an opening or fillers, which the first machine sees. So this takes a copy that was never resumed.

@@ -8,6 +8,9 @@
 
 **Cause.** The fix of H7 gives only periods that ended before the books were last whole. Older books did not keep that time.
 
-**Fix.** None yet. The time of the oldest record was rejected as a floor, since the missing payment may be the shop's first.
+**Why no fix is possible.** Those books keep the time of their last comparison, and of the one that found the loss, but of none that found them whole. Take a service that got no quorum's answer from before the period's end until it found the loss.
+Its books are the same whether the hidden payment was made before that end or after it. To give the period in the second case is to give it in the first, which is H7.
+The time of the oldest record was rejected as a floor, since the missing payment may be the shop's first. `dated=recorded` is still given.
 
-**Test.** [`z1692_upgrade_refuses_old_statements.py`](../../check/open-bugs/services/z1692_upgrade_refuses_old_statements.py) shows it. It needs a build of `619b9194`, so it is played by hand.
+**Test.** `books_that_lack_a_payment_at_the_upgrade_give_earlier_periods`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs), is expected to fail.
+[`z1692_upgrade_refuses_old_statements.py`](../../check/open-bugs/services/z1692_upgrade_refuses_old_statements.py) shows it. It needs a build of `619b9194`, so it is played by hand.

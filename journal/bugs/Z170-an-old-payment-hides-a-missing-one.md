@@ -58,3 +58,6 @@ The bug was found by the attack on [Z117](Z117-an-opening-balance-counted-twice.
 Dates are no longer used. In [a proof](../decisions/proving-the-books.md), a payment that the opening balance may hold counts as new only if validators say that it settled after one of the service's own reads. That also covers a payment whose search was given up. The expected failure is a plain test, and `proofs.rs` has more.
 
 A covered payment still raises no `payment.missing`, since the service cannot know that there is one. It holds the invoices that it could have paid.
+
+**Why the service cannot know.** Take an opening balance of 50.00, a read of 100.00, and one receipt for 50.00 that validators cannot place. Either that payment is new, and nothing is missing, or it is old, and a deposit is hidden.
+The read and the receipt are the same in both, so to report a loss in the second is to report a false one in the first. It would take a read that lists payments. `an_old_payment_does_not_stand_in_for_a_hidden_deposit`, in `proofs.rs`, is expected to fail.

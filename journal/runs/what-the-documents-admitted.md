@@ -12,14 +12,11 @@ A model read the documents and this journal, and listed each way to fail that th
 | Z400 | An anchored validator votes twice. | An exact clone of its disk (or a copy without `home`) votes, the files of the anchor's server are put back with no promotion, and the original runs again. |
 | W30a | Two processes with one key both vote, until peers have shown the second to the first. A connected validator never looks for a second primary, and of one name's addresses takes the first that is writable. | The anchor's PostgreSQL has two primaries after a failover. |
 | W30b (Z761, Z402, Z401) | A copy from before enrolment goes on voting beside the anchored process, until it hears from a peer that knows. | The copy is a memory snapshot, or began before the store's last unanchored reboot. Or it had `lantern init`, `anchor leave --lost`, `lantern trust` or `trust_disk`. Or over `f` peers lie or run `8cf3c353`. |
-| Z50, Z118 | The merchant service forgets what it acknowledged: it sends a payout that it called `cancelled`, denies invoices, or refunds twice. It may not even halt. | The send log is in files. The whole machine is restored with its memory, or with `disk_never_goes_back`. Or the service was moved, and the old machine runs again with no reboot. |
 | K4, Z186 | An honest user's money is held, perhaps for ever. The restored wallet signs a rival of a transfer that it cannot see. On a network founded by `8cf3c353` with no roster, the whole account freezes. | A restore from the phrase, while a hostile gateway holds a transfer, or a lock's few holders are paused, busy or over 500 ms away. |
 | W27 | Two honest devices split the votes, and the larger payment and its run stay held for ever. Preferring near gateways, which is the default, made this possible where it was not. | One key on two devices in different regions, paying at the same moment. |
 | U2 | With no anchor, a twin votes beside the validator until a peer has shown one to the other. Only a position that the other signed exposes a store that is made afresh. | One key in two processes, or `lantern init` again on another machine or after a reboot. |
 | U3 (Z302) | A validator forgets votes, and only its witness or a peer can notice. Nothing refuses an anchor in a container or virtual machine on the same host. | The disk goes back with the files of the anchor's server. |
-| U5 | Two merchant instances sign for one slot, and the hot account's money may be held for good. | Both the books and the send log have two primaries. Or a copy of the service runs with its log in files. |
 | U6 | A validator forgets a vote, and does not find out. D29 says that a wrong clock costs only liveness. | Two honest clocks are wrong alike during a recovery, and `f` liars agree. |
-| U7 | The merchant service loses acknowledged records, and nothing notices. | The table, the books and every instance's disk go back together, as when they share a host. Or PostgreSQL's memory is snapshotted and reverted within 4 s, with logs in files. |
 | U9 | Going back to 0.1.0 can spend money twice, since it notices no old disk and trusts its clock. | It is given a backup from before the upgrade, or recovers on a wrong clock. |
 | U12 | A hostile gateway races an opening with a transfer that it sat on. That amount and a reserve are held too. | A thaw beside a hostile gateway. |
 
@@ -29,11 +26,8 @@ A model read the documents and this journal, and listed each way to fail that th
 |---|---|---|
 | J21 | A quorum read omits a transfer that was certified before it began, against the brief's words. It is flagged as undecided. The outside check excuses this hundreds of times in each full run, and does not ask whether the votes were split. | The sender splits the votes, and withholds the certificate. |
 | U15 | An invoice that was paid in time, with a valid receipt, ends `expired`. D59 and D116 say that it cannot. | The payer withholds the receipt, and blocks that payment with its own opening, or it is beyond the shop's first 16,384 undecided ones. |
-| Z170 (rest) | A deposit is never announced, and no `payment.missing` is raised. | Gateways hide it, and an old payment that the opening balance holds covers its sum. |
 | U16 | An old wallet takes a dead transfer for settled. It also cannot pay while a closed lane holds money. D168 says that it still pays. | A wallet of `8cf3c353`, on an account that has thawed. |
 | K11, W31 | A false `gap`. Seed 621 of the outside check failed so on the final code, and the cause was only inferred. | A quorum lose unread stretches. |
-| U19 | An older indexer names about 2⁴⁰ holes that never existed, and an older `lantern audit` fails falsely. An old shop answers a thawed customer's receipt with 503. | Any account thaws before those are upgraded. |
-| U20 | A payment can be backdated by a minute. Two indexers can date it differently, and a past period's total can change. | The payer is its own gateway, or a transfer is certified twice. |
 | U21 | An indexer's pages and lookups give no warning while up to 15 s behind. On ClickHouse, damaged search keys beyond four million transfers are only sampled, and a part that is attached by hand can pass for older rows until the scrub. | Lag, or damage after an audit. |
 | Z240 (rest) | The explorer can miss a new payment after "Show more". | As stated. |
 
@@ -72,8 +66,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | Z590 | One starved honest validator sets the whole network's rate: 93,000 of 150,000 a second. The fix is not shown at full size, and its test no longer asserts a rate. | 33 dark, and a busy machine. |
 | U38 | No validator recovers until an operator accepts the loss, which may give up a payment. | Over `f` disks are lost at once. |
 | U39 | Nobody can recover on the old build, so a partial upgrade can strand a validator. Old and new validators do not hear each other's requests for a checkpoint, so a full one stays full (W28, W29). | An upgrade from `8cf3c353`, with a roster's bond or a nearly full disk. |
-| U40 | The treasury halts, or one instance waits for the other. With a table, every request gets 503 while it is out of reach. | Any reboot, with the send log in files. |
-| U41 | Later payouts in a lane wait until an operator writes off. An invoice stays held until it is cancelled. | A long outage with no indexer. Or the payer signed twice. |
 | J8 (rest), U42 | Questions about frozen accounts time out. Others' transfers wait up to 30 s in an attacker's part of the queue. 3,000 connections of empty frames make payments take 450 ms. | Fresh addresses. Submitting another's transfers first. |
 | U44 | A Rust wallet signs nothing until it is restarted. The merchant service does not start while its HSM is down, and its unit's restarts can lock the token with a wrong PIN. | An outside signer that never returns, and gives no spare. |
 | I13 (rest) | `lantern audit` can be kept waiting. | No checkpoint that is surely held can be fetched. |

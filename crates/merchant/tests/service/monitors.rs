@@ -109,3 +109,27 @@ async fn it_delivers_what_the_ledger_has_lost_and_is_not_healthy_until_that_has_
         shop.says_once("/health", "ok\n").await;
     }
 }
+
+/// Z1933 is open. Payments are delivered in order.
+#[tokio::test]
+#[should_panic(expected = "dust that the ledger lost is never delivered")]
+async fn it_delivers_dust_that_the_ledger_has_lost() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.dust_below = Some(10);
+    shop.restart().await;
+    let lost = [5, 500].map(|amount| *shop.pay(NO_REFERENCE, amount).transfer());
+    shop.once("/v1/account", "received", "1505").await;
+    shop.committee
+        .ledger
+        .send_modify(|ledger| ledger.retain(|_, it| !lost.contains(it)));
+    let is_delivered = |transfer| {
+        shop.gateways
+            .iter()
+            .any(|it| it.delivered.borrow().contains(&transfer))
+    };
+    eventually(async || is_delivered(lost[1]).then_some(())).await;
+    assert!(
+        is_delivered(lost[0]),
+        "dust that the ledger lost is never delivered"
+    );
+}

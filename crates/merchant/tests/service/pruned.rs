@@ -635,3 +635,17 @@ async fn a_write_off_stays_in_its_period_though_restored_books_find_a_part_of_it
     let lines = [found, rest].map(|it| json!([it["amount"], it["confirmed_at"]]));
     assert_eq!(lines, [json!(["70", date]), json!(["30", date])]);
 }
+
+/// U41 is open.
+#[tokio::test]
+#[should_panic(expected = "a later payout waits for an operator")]
+async fn a_payout_whose_receipt_is_gone_holds_up_no_other() {
+    let mut shop = Shop::funded(1_000).await;
+    settle_unseen(&mut shop, |own| own).await;
+    let later = json!({"recipient": key(8).address(), "amount": "200"});
+    let answer = shop.post("/v1/payouts", "later", later).await;
+    assert!(
+        answer["code"].is_null(),
+        "a later payout waits for an operator"
+    );
+}

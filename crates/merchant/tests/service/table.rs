@@ -396,3 +396,19 @@ async fn a_role_with_its_own_schema_gets_no_second_table() {
     shop.start().await;
     shop.paid("w", 100).await;
 }
+
+/// U7 is open. This passes only while it is, since a test that must panic cannot be left out where there is no PostgreSQL.
+#[tokio::test]
+async fn a_cancellation_is_lost_if_the_table_the_books_and_the_disk_all_go_back() {
+    let Some((mut shop, path)) = Shop::with_a_table_and_a_waiting_payout().await else {
+        return;
+    };
+    let backup = shop.back_up().await;
+    shop.in_table(KEEP).await;
+    shop.cancel(&path).await;
+    shop.go_back_to(backup).await;
+    shop.in_table(PUT_BACK).await;
+    shop.lose_notes();
+    shop.start().await;
+    shop.once(&path, "status", "awaiting_funds").await;
+}

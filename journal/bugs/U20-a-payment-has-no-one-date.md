@@ -1,0 +1,14 @@
+# U20: A payment can be backdated by a minute, and can have two dates
+
+> 2027-01-09, `619b9194`. Rank 2. **Open.**
+
+**Found by** a model, as a tester of `619b9194`, among the limits that the documents admitted.
+
+**How it shows.** A payer that is its own gateway dates its batch up to a minute back, and so joins a period that has been given out. A transfer that is certified twice has two dates, and two indexers may keep different ones.
+
+**Why no fix is possible.** A validator cannot tell a backdated batch from one that was slow to arrive, and must vote for the second. And whoever finishes a transfer cannot know whether a first certificate exists, since only its gateway may have that.
+A new batch needs a new date, or a recovered validator's fence would refuse it. One date for all would need consensus.
+
+**What there is.** A merchant's periods never change under `dated=recorded`. Holding each period back for a minute would not make the others final, since a second receipt can come at any time.
+
+**Test.** `a_backdated_payment_changes_no_period_that_has_ended`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs), is expected to fail.

@@ -1,0 +1,12 @@
+# U41: Payouts wait for an operator once an earlier one's receipt is gone
+
+> 2027-01-09, `619b9194`. Rank 3. **Open.**
+
+**Found by** a model, as a tester of `619b9194`, among the limits that the documents admitted.
+
+**How it shows.** After a long outage with no indexer, a slot has settled and nobody has its receipt. Later payouts wait for a write-off. And an invoice whose payer signed twice is held until someone cancels it.
+
+**Why no fix is possible.** A read gives only sums, and a rival of the same amount leaves the same ones. If a rival took that slot, another copy of the service may have paid any request, so to send one may pay it twice.
+In the invoice's case, validators hold the same locks whether or not the payer has a certificate. So to expire it may deny a payment that was in time.
+
+**Test.** `a_payout_whose_receipt_is_gone_holds_up_no_other`, in [`pruned.rs`](../../crates/merchant/tests/service/pruned.rs), is expected to fail.

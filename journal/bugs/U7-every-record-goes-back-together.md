@@ -1,0 +1,14 @@
+# U7: A merchant service notices nothing if all its records go back together
+
+> 2027-01-09, `619b9194`. Rank 1. **Open.**
+
+**Found by** a model, as a tester of `619b9194`, among the limits that the documents admitted.
+
+**How it shows.** The table, the books and every instance's disk go back to one moment, as when they share a host. A payout that was cancelled since is pending again.
+
+**Why no fix is possible.** A cancellation sends nothing to the network. So all that the service can read is just as if it had been switched off at that moment, after which it must send the payout.
+
+**A second case** could be closed. With two instances whose logs are in files, PostgreSQL's memory is snapshotted and reverted within 4 s, while the instance that wrote is stopped. The other then does not wait for it.
+Refusing a second instance with no table ends that. It was not done: it stops every such service at the upgrade, and most fault tests of restores would have to be replaced. This case has no test.
+
+**Test.** `a_cancellation_is_lost_if_the_table_the_books_and_the_disk_all_go_back`, in [`table.rs`](../../crates/merchant/tests/service/table.rs), passes only while the first case is open.
