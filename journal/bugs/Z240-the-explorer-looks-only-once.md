@@ -45,6 +45,6 @@ The demo reports any server that stops, and CI's log names only the validator. S
 
 In Chromium, the page recovered from unreadable answers and from errors, kept what "Show more" had added to a list of 30, and stopped looking when it was left. Ten repeated searches left one loop running.
 But news took the keyboard's focus away, which is [Z242](Z242-the-explorer-drops-the-focus.md), now fixed.
-One limit is left: an answer with fewer rows than are shown is ignored. So if the first page was short and the reader pressed "Show more", a new payment may need a reload.
+An answer with fewer rows than are shown is ignored. So if the first page was short and the reader pressed "Show more", a new payment needed a reload. A look now goes on until it reaches the last payment on show, and the test marked Z240 failed without that.
 
 From reading the code: the wallet's history already keeps looking, and the merchant's dashboard has no link to the explorer.

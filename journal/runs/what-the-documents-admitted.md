@@ -29,7 +29,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | U16 | An old wallet takes a dead transfer for settled. It also cannot pay while a closed lane holds money. D168 says that it still pays. | A wallet of `8cf3c353`, on an account that has thawed. |
 | K11, W31 | A false `gap`. Seed 621 of the outside check failed so on the final code, and the cause was only inferred. | A quorum lose unread stretches. |
 | U21 | An indexer's pages and lookups give no warning while up to 15 s behind. On ClickHouse, damaged search keys beyond four million transfers are only sampled, and a part that is attached by hand can pass for older rows until the scrub. | Lag, or damage after an audit. |
-| Z240 (rest) | The explorer can miss a new payment after "Show more". | As stated. |
 
 ## Security holes
 

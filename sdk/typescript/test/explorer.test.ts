@@ -6,6 +6,7 @@ import { extname } from "node:path";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { routeFor } from "../explorer/src/search.ts";
+import { parseShortReceipt } from "../src/code.ts";
 import { signTransfer } from "../src/index.ts";
 import { firstOf, opening } from "../src/lane.ts";
 import { transferId, type Transfer } from "../src/transfer.ts";
@@ -206,4 +207,44 @@ test("a pasted receipt leads to its payment, unless it was altered", () => {
   assert.equal(routeFor(network, receipt), `#/payment/${transferId(transfer)}`);
   for (const spoilt of [receipt.replace('"9900"', '"9901"'), receipt.slice(0, -9)])
     assert.throws(() => routeFor(network, spoilt), /does not verify/);
+});
+
+test("Z240: a reference's page shows a new payment after Show more on a short first page", async (t) => {
+  const page = await open(t, "", null, []);
+  const known = [transfer, { ...transfer, sequence: 1, amount: "400" }];
+  await page.route("**/v1/transfers?*", (route) => {
+    const start = Number(new URL(route.request().url()).searchParams.get("cursor"));
+    const transfers = known
+      .slice(start, start + 1)
+      .map((it) => ({ id: transferId(it), transfer: it, issued: 0 }));
+    return route.fulfill({ json: { transfers, cursor: `${start + 1}`, more: start + 1 < known.length } });
+  });
+  page.setDefaultTimeout(90_000);
+  await page.goto(`${page.url()}reference/${transfer.reference}`);
+  await page.locator(".payment").getByText("Show more").click();
+  await page.getByRole("link", { name: /4\.00/ }).waitFor();
+  known.unshift({ ...transfer, sequence: 2, amount: "1250" });
+  await page.getByRole("link", { name: /12\.50/ }).waitFor();
+  assert.equal(await page.getByRole("listitem").count(), 3);
+});
+
+test("T17: a short receipt leads to its payment", async () => {
+  const vectors = await readFile(new URL("../../../docs/vectors.json", import.meta.url), "utf8");
+  const [code] = /lpr1:[\w-]+/.exec(vectors)!;
+  assert.equal(routeFor(network, code), `#/payment/${transferId(parseShortReceipt(code).settled.transfer)}`);
+  assert.throws(() => routeFor(network, code.slice(0, 40)));
+});
+
+test("T17: Back returns to the reader's place", async (t) => {
+  const many = Array.from({ length: 40 }, (_, sequence) => ({ ...transfer, sequence }));
+  const page = await open(t, `account/${carol.address}`, null, many);
+  await page.route(/\/receipt/, (route) =>
+    route.fulfill({ status: 400, json: { code: "invalid", retry: false } }),
+  );
+  const last = page.locator(".history a").last();
+  await last.click();
+  await page.getByText("Nothing to show").waitFor();
+  await page.goBack();
+  await last.waitFor();
+  await page.waitForFunction(() => scrollY > 1000, null, { timeout: 90_000 });
 });

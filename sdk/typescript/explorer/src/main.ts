@@ -16,8 +16,11 @@ import { routeFor } from "./search.ts";
 /** How many pages are kept for Back. */
 const KEPT = 20;
 const visited = new Map<string, HTMLElement>();
+/** How far down each was when a link on it was last followed. */
+const places = new WeakMap<HTMLElement, number>();
 
 function keep(hash: string, page: HTMLElement): HTMLElement {
+  page.addEventListener("click", () => places.set(page, scrollY));
   visited.delete(hash);
   visited.set(hash, page);
   if (visited.size > KEPT) visited.delete(visited.keys().next().value!);
@@ -73,6 +76,7 @@ try {
     if (hash !== location.hash) return;
     history.replaceState(hash, "");
     void keepFresh(page, show(page));
+    if (kept) scrollTo(0, places.get(kept) ?? 0);
   };
   addEventListener("hashchange", route);
   await route();

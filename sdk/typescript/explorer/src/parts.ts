@@ -99,7 +99,7 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
   };
   more.onclick = extend;
 
-  return { loaded: extend(), element: h("div", { className: "results" }, list, status, more) };
+  return { loaded: extend(), extend, element: h("div", { className: "results" }, list, status, more) };
 }
 
 function rowLink({ network }: Site, { id, transfer, issued }: Row, account?: Address): HTMLElement {

@@ -2,6 +2,7 @@
 
 import { parseLink } from "../../src/link.ts";
 import { parseAddress } from "../../src/address.ts";
+import { parseShortReceipt } from "../../src/code.ts";
 import { judge } from "../../src/errors.ts";
 import type { Network } from "../../src/network.ts";
 import { verifyReceipt } from "../../src/receipt.ts";
@@ -15,6 +16,8 @@ export function routeFor(network: Network, input: string): string {
   const text = input.trim();
   if (text.startsWith("{"))
     return `#/payment/${transferId(judge(() => verifyReceipt(network, JSON.parse(text))))}`;
+  // It only names the payment, whose own page verifies the full receipt.
+  if (text.startsWith("lpr1:")) return `#/payment/${transferId(parseShortReceipt(text).settled.transfer)}`;
   if (/^[0-9a-f]{64}$/i.test(text)) return `#/payment/${text.toLowerCase()}`;
   if (/^0{32}$/.test(text)) throw new Plain("A reference of all zeros means that a payment has none.");
   if (/^[0-9a-f]{32}$/i.test(text)) return `#/reference/${text.toLowerCase()}`;
