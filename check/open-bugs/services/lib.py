@@ -6,7 +6,6 @@ PostgreSQL is found by $PG_BIN or `pg_config --bindir`. Work goes in $TMPDIR, an
 
 import glob
 import hashlib
-import http.server
 import json
 import os
 import random
@@ -284,100 +283,6 @@ class Payer:
                 if time.time() > end:
                     raise TimeoutError(problem)
                 time.sleep(0.1)
-
-
-class Postgres(Proc):
-    def __init__(self, name, port):
-        self.bin = os.environ.get("PG_BIN") or subprocess.check_output(["pg_config", "--bindir"], text=True).strip()
-        self.port, self.data = port, path(name)
-        os.mkdir(self.data)
-        shutil.chown(self.data, "nobody")
-        subprocess.run(
-            [self.bin + "/initdb", "-N", "-A", "trust", "-U", "lantern", "-E", "UTF8", "--locale=C.UTF-8", self.data],
-            user="nobody",
-            cwd="/",
-            check=True,
-            capture_output=True,
-        )
-        super().__init__(
-            name,
-            [self.bin + "/postgres", "-D", self.data, "-p", str(port), "-k", "", "-h", "127.0.0.1", "-c", "shared_buffers=32MB"],
-            user="nobody",
-        )
-        self.start()
-        self.sql("CREATE DATABASE lantern", "postgres")
-        self.url = f"postgres://lantern@127.0.0.1:{port}/lantern"
-
-    def start(self):
-        super().start()
-        until(lambda: self.tool("pg_isready", "-d", "postgres", check=False).returncode == 0, 60, "postgres")
-        return self
-
-    def family(self):
-        found = [self.p.pid]
-        try:
-            found += map(int, open(f"/proc/{self.p.pid}/task/{self.p.pid}/children").read().split())
-        except OSError:
-            pass
-        return found
-
-    def signal(self, number):
-        for pid in self.family() if self.alive() else []:
-            try:
-                os.kill(pid, number)
-            except ProcessLookupError:
-                pass
-
-    def kill(self):
-        if self.alive():
-            self.resume()
-            os.kill(self.p.pid, signal.SIGQUIT)
-            self.p.wait()
-
-    def tool(self, name, *args, check=True):
-        return subprocess.run(
-            [f"{self.bin}/{name}", "-h", "127.0.0.1", "-p", str(self.port), "-U", "lantern", *args],
-            capture_output=True,
-            text=True,
-            check=check,
-        )
-
-    def sql(self, text, database="lantern"):
-        return self.tool("psql", "-At", "-d", database, "-c", text).stdout
-
-    def backup(self, file):
-        self.tool("pg_dump", "-Fc", "-f", path(file), "lantern")
-
-    def restore(self, file, check=True):
-        return self.tool("pg_restore", "--clean", "--single-transaction", "-d", "lantern", path(file), check=check)
-
-
-class Hooks:
-    """The shop's endpoint. `taken` has (webhook-id, body) for each that was answered with 200."""
-
-    def __init__(self, port=16300):
-        self.taken, self.up, self.url = [], True, f"http://127.0.0.1:{port}/"
-        hooks = self
-
-        class Handler(http.server.BaseHTTPRequestHandler):
-            protocol_version = "HTTP/1.1"
-
-            def do_POST(self):
-                body, up = self.rfile.read(int(self.headers["Content-Length"])), hooks.up
-                if up:
-                    hooks.taken.append((self.headers["webhook-id"], json.loads(body)))
-                self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: 0\r\n\r\n" % (200 if up else 503))
-
-            def log_message(self, *_):
-                pass
-
-        class Server(http.server.ThreadingHTTPServer):
-            request_queue_size = 1024
-
-            def handle_error(self, *_):
-                pass
-
-        threading.Thread(target=Server(("127.0.0.1", port), Handler).serve_forever, daemon=True).start()
 
 
 class Shop:
