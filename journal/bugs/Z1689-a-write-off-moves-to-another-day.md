@@ -1,6 +1,6 @@
 # Z1689: After a restore, a write-off left its closed period
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Partly fixed.**
 
 **Found by** a model, as a tester of the merchant fixes that followed `d4ce3c25`.
 
@@ -14,5 +14,7 @@ A mark under the line's id was rejected: the id names the slots, and the second 
 If the restored books find some of a line's receipts, those transfers take the line's date, and their sum leaves it, in the log too.
 
 **Cost.** One more small read for each run that is confirmed.
+
+**What is left.** If they find its first slots and not the rest, a write-off no longer covers all of the line's slots, so `list_again` passes over it, and the rest is dated anew. The second test below is expected to fail on that.
 
 **Test.** `a_restore_keeps_the_sum_the_date_and_the_closing_of_a_line` and `a_write_off_stays_in_its_period_though_restored_books_find_a_part_of_it`, in [`pruned.rs`](../../crates/merchant/tests/service/pruned.rs).
