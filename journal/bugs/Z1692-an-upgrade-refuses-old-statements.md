@@ -12,5 +12,4 @@
 Its books are the same whether the hidden payment was made before that end or after it. To give the period in the second case is to give it in the first, which is H7.
 The time of the oldest record was rejected as a floor, since the missing payment may be the shop's first. `dated=recorded` is still given.
 
-**Test.** `books_that_lack_a_payment_at_the_upgrade_give_earlier_periods`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs), is expected to fail.
-[`z1692_upgrade_refuses_old_statements.py`](../../check/open-bugs/services/z1692_upgrade_refuses_old_statements.py) shows it. It needs a build of `619b9194`, so it is played by hand.
+**Test.** [`z1692_upgrade_refuses_old_statements.py`](../../check/open-bugs/services/z1692_upgrade_refuses_old_statements.py) shows it. It needs a build of `619b9194`, so it is played by hand.

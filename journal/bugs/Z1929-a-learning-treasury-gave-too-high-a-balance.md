@@ -8,7 +8,7 @@
 
 **Cause.** It cannot answer `catching_up`, since it says why the books are behind. So it gave their sum as it stood.
 
-**Fix.** While the books are behind, the balance is a quorum's. If none answers in 2 s it is still the books', beside a `state` that says that they are not whole.
+**Fix.** While the books are learning, the balance is a quorum's. If none answers in 2 s it is still the books', beside a `state` that says that they are not whole.
 
 **Cost.** A quorum read for each such request.
 

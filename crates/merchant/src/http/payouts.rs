@@ -396,10 +396,10 @@ impl TreasuryView {
         if standing.treasury.halted.is_some() && standing.absent.is_empty() {
             standing = books.shown(|| books.standing()).await?;
         }
-        // Books that are catching up may lack transfers either way.
+        // Books that are learning may lack some of what was sent.
         let by_quorum = async {
-            let is_whole = standing.is_current() && standing.is_surveyed;
-            let read = (!is_whole).then(|| timeout(READ_TIMEOUT, merchant.counters()))?;
+            let is_learning = standing.state() == TreasuryState::Learning;
+            let read = is_learning.then(|| timeout(READ_TIMEOUT, merchant.counters()))?;
             let counters = read.await.ok()?.ok()?;
             Some(counters.credited.saturating_sub(counters.paid))
         };

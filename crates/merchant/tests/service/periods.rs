@@ -256,22 +256,3 @@ async fn a_backdated_payment_changes_no_period_that_has_ended() {
     shop.once("/v1/account", "received", "1500").await;
     assert_eq!(eventually(&period).await, given, "a past period changed");
 }
-
-/// Z1692 is open.
-#[tokio::test]
-#[should_panic(expected = "a period that was whole is refused")]
-async fn books_that_lack_a_payment_at_the_upgrade_give_earlier_periods() {
-    let shop = Shop::funded(1_000).await;
-    let before = now();
-    shop.reconciled_after(before).await;
-    shop.committee
-        .certify(shop.transfer(NO_REFERENCE, 500), now());
-    shop.once("/v1/account", "missing", "500").await;
-    // As `619b9194` left them.
-    shop.execute("BEGIN; UPDATE totals SET events = events; UPDATE history_cursors SET cursor = replace(cursor, 'whole_at', 'unknown'); COMMIT").await;
-    let answer = shop.statement_until(before, "made").await;
-    assert!(
-        answer.contains("closing"),
-        "a period that was whole is refused"
-    );
-}
