@@ -34,7 +34,10 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 
 | Page | What was decided | Status |
 |---|---|---|
-| [Seals that are receipts](decisions/seals-that-are-receipts.md) | The attempt at L2: a seal that is itself a receipt, and what switching the gate on still takes. | Holds |
+| [A seeded mix of all three wallets](decisions/a-seeded-mix-of-wallets.md) | One test holds three SDKs on two devices to the final ledger. | Holds |
+| [Tenures without clocks](decisions/tenures-without-clocks.md) | Twins and key files are ordered by tenures, and not by clocks. | Partly holds |
+| [Taking the gate out](decisions/taking-the-gate-out.md) | The gate was switched on, broken by its tester, and removed. | Holds |
+| [Seals that are receipts](decisions/seals-that-are-receipts.md) | The attempt at L2: a seal that is itself a receipt. | Replaced |
 | [Whose answer counts](decisions/whose-answer-counts.md) | A validator that may have forgotten is no evidence that something did not happen. | Holds |
 | [Salvaging a store](decisions/salvaging-a-store.md) | A damaged store keeps what verifies, and sets the rest aside. | Holds |
 | [One rule for "has this been paid?"](decisions/one-rule-for-already-paid.md) | Every way to sign asks one rule whether a payment has been made. | Holds |
@@ -65,7 +68,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | Page | What was decided | Status |
 |---|---|---|
 | [Telling a torn tail from damage](decisions/torn-or-damaged.md) | Why the write-ahead log is our own, and not a library's. | Holds |
-| [The gate](decisions/the-gate.md) | News that few validators hold is limited, and the rest get it bare, in seals. It is off. | Partly holds |
+| [The gate](decisions/the-gate.md) | News that few validators hold is limited, and the rest get it bare, in seals. | Replaced |
 | [One scheduler for fetches](decisions/one-fetch-scheduler.md) | Entries, blobs and pages of logs are asked for by one pure rule, which takes late answers. | Holds |
 | [A spent disk budget](decisions/spent-budget.md) | A validator that is out of room waits or overdraws, and never exits. | Holds |
 | [Who goes first on a busy validator](decisions/fair-queues.md) | Fair queueing by measured processor time. | Partly holds |
@@ -202,7 +205,7 @@ These are in order of time.
 | [Attacking key handover](incidents/attacking-key-handover.md) | Eleven faults, nearly all where a seat stood for a key. Two gave a second vote. | Partly holds |
 | [Attacking the speed-ups](incidents/attacking-the-speed-ups.md) | Six holes in compact batches, pushed feeds and datagrams. Two are open. | Partly holds |
 | [Attacking lanes](incidents/attacking-lanes.md) | No overdraft, but one owner could stop every recovery. Three lesser holes. | Holds |
-| [Attacking the gate](incidents/attacking-the-gate.md) | One liar could erase honest receipts, so the gate is off. | Holds |
+| [Attacking the gate](incidents/attacking-the-gate.md) | One liar could erase honest receipts. | Holds |
 | [Attacking spells, merges and dated ids](incidents/attacking-spells-merges-and-dates.md) | The validators' rules held. Wallets and the treasury had three ways to pay twice. | Partly holds |
 | [Attacking holders and tills](incidents/attacking-holders-and-tills.md) | Two ways to a key's shares, a till that dropped its receipt, and six lesser holes. | Partly holds |
 | [Attacking doubts and anchors](incidents/attacking-doubts-and-anchors.md) | One double spend was mended, and three limits were wider than we had said. | Partly holds |

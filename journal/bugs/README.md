@@ -281,7 +281,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md) |  | A silent gateway made a restored wallet forget a lock that another had shown | Fixed |
 | [Z252](Z252-a-report-that-needs-a-checkpoint.md) |  | Two old disks did without a report that needed a checkpoint | Fixed |
 | [Z470](Z470-a-stock-with-no-padding.md) |  | A stock of certificates with no padding puts off checkpoints | Open |
-| [Z471](Z471-a-seal-erases-a-receipt.md) |  | A liar's seal erases an honest payment's receipt, so the gate is off | Open |
+| [Z471](Z471-a-seal-erases-a-receipt.md) |  | A liar's seal erases an honest payment's receipt | Gone with the gate |
 | [Z472](Z472-seals-before-the-switch.md) |  | Seals were signed in networks that had not switched them on | Fixed |
 | [Z255](Z255-fetches-that-take-over-ten-seconds.md) |  | A validator stays behind while every fetch takes over ten seconds | Fixed |
 | [Z258](Z258-an-opening-time-that-is-yet-to-come.md) |  | An `opened_at` that was yet to come let a paid invoice expire | Fixed |
@@ -491,30 +491,40 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [T14](T14-after-an-indexer-restarts-the-explorers.md) | 2 | After an indexer restarts, the explorer's list seems to have ended | Fixed |
 | [T15](T15-the-dashboards-search-buries-an-order.md) | 3 | The dashboard's search buries an order, and finds no refunds | Fixed |
 | [T16](T16-approving-a-payout-that-has-just.md) | 3 | Approving a payout that has just been cancelled gives no message | Fixed |
-| [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Partly fixed |
+| [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Fixed |
 | [U1](U1-resuming-after-a-loss-can-pay-twice.md) | 1 | Resuming after a loss can pay twice | Fixed |
 | [U2](U2-a-twin-goes-unnoticed.md) | 1 | With no anchor, a twin votes beside the validator, and nothing notices | Partly fixed |
 | [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | Partly fixed |
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
-| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Open |
+| [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | Open |
+| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Partly fixed |
+| [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | Open |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
 | [U10](U10-prune-left-one-copy.md) | 2 | `prune` left one indexer with the only copy of a receipt | Fixed |
 | [U11](U11-deposit-links-after-lost-books.md) | 2 | Deposit links stopped matching once the books were lost | Fixed |
+| [U12](U12-a-transfer-races-an-opening.md) | 2 | a gateway races an opening with a transfer that it kept | Open |
 | [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Open |
 | [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Partly fixed |
 | [U18](U18-every-list-is-incomplete.md) | 3 | One frozen sender makes every account's list incomplete | Open |
+| [U19](U19-older-builds-misread-a-thaw.md) | 2 | Builds from before lanes misread an account that has thawed | Open |
+| [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | Open |
 | [U21](U21-a-statement-lagged.md) | 2 | An indexer's statement lacked the last seconds, with no warning | Partly fixed |
 | [U22](U22-health-beside-a-deadlock.md) | 2 | `/health` stayed well while payouts were deadlocked | Fixed |
-| [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Open |
+| [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Partly fixed |
 | [U24](U24-liars-and-a-listed-gateway.md) | 3 | the README hid that `f + 1` liars and a listed gateway can spend anyone's money | Fixed |
 | [U25](U25-a-key-cannot-be-replaced.md) | 3 | a validator's key cannot be replaced | A missing feature |
 | [U27](U27-one-key-opened-the-phrase.md) | 2 | one key opened the browser wallet's phrase | Fixed |
 | [U28](U28-weak-sslmode.md) | 2 | A server was believed with no check of its certificate | Fixed |
 | [U30](U30-two-limits-around-midnight.md) | 2 | A stolen key could take two days' limits around midnight | Fixed |
+| [U32](U32-join-follows-redirects.md) | 3 | `lantern join` follows redirects, and may quote a gateway | Fixed |
+| [U33](U33-a-proxy-that-passes-the-header-on.md) | 3 | Behind a proxy that only passes `X-Forwarded-For` on, clients choose who they count as | Open |
 | [U34](U34-answers-held-in-the-kernel.md) | 3 | Strangers hold a validator's answers in the kernel | Partly fixed |
 | [U36](U36-a-mass-reboot-beside-a-dark-validator.md) | 2 | with no anchors, a mass reboot beside one dark validator waits for operators | A limit |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
 | [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit |
+| [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Open |
+| [U41](U41-payouts-wait-for-a-write-off.md) | 3 | Payouts wait for an operator once an earlier one's receipt is gone | Open |
+| [U43](U43-a-gateway-sits-on-transfers.md) | 3 | A gateway that seems well and sits on transfers costs each payment 5 s | Open |
 | [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Partly fixed |
 | [U45](U45-the-figures-were-an-older-builds.md) | 3 | the README gave an older build's better figures | Fixed |
 | [U46](U46-slow-payments-beside-a-laggard.md) | 3 | payments took over a second while a validator caught up | Open |
@@ -528,16 +538,22 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U56](U56-planted-bugs-that-escape.md) | 3 | Planted bugs escaped the tests that name them | Partly fixed |
 | [U57](U57-three-flaky-tests.md) | 1 | Three tests failed on a busy machine | Fixed |
 | [U58](U58-the-lab-hides-a-failure-to-finish.md) | 3 | The lab could hide a failure to finish | Partly fixed |
+| [U59](U59-the-lab-eases-off-under-overload.md) | 3 | The lab eases off under overload | Open |
 | [U60](U60-the-outside-check-excuses-too-much.md) | 3 | The outside check excused more than was proved | Partly fixed |
-| [U63](U63-the-siege-of-a-hundred.md) | 3 | The simulator's siege of 100 validators fails | Partly fixed |
+| [U61](U61-planted-bugs-with-two-edits.md) | 3 | Four planted bugs no longer showed that their rule is needed | Partly fixed |
+| [U62](U62-stocks-only-with-the-gate.md) | 3 | Tests of stocks ran only with the gate | Fixed |
+| [U63](U63-the-siege-of-a-hundred.md) | 3 | The simulator's siege of 100 validators fails | Fixed |
 | [U64](U64-tests-that-were-left-weaker.md) | 3 | Tests were weakened, and left so | Partly fixed |
 | [U65](U65-guards-with-no-test.md) | 3 | Some fixes and guards had no test | Partly fixed |
+| [U66](U66-failing-syncs-and-power-cuts.md) | 3 | No test failed a sync, or cut a shop's power | Partly fixed |
+| [U67](U67-parsers-that-were-not-fuzzed.md) | 3 | Some parsers were not fuzzed | Partly fixed |
 | [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
 | [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | Partly fixed |
 | [V1b](V1b-eighteen-old-disks.md) | 1 | Among 100 validators, 18 old disks were enough to spend twice | Fixed |
+| [W27](W27-two-devices-split-the-votes.md) | 2 | two honest devices split the votes, and money is held | Open |
 | [W30a](W30a-two-primaries.md) | 1 | With two primaries, two processes with one key both vote | Partly fixed |
 | [W30b](W30b-a-copy-from-before-enrolment-votes-on.md) | 1 | A copy from before enrolment goes on voting | Partly fixed |
-| [W32](W32-no-room-for-a-witness.md) | 2 | A subscriber whose honest gateway is full can miss a payment | Open |
+| [W32](W32-no-room-for-a-witness.md) | 2 | A subscriber whose honest gateway is full can miss a payment | Fixed |
 | [Y3](Y3-two-columns-of-addresses.md) | 1 | A file with two columns of addresses paid the wrong one | Fixed |
 | [Y4](Y4-withdraw-blamed-the-wrong-row.md) | 1 | Python's `withdraw` blamed a row that was paid, and hid that 1,000 were | Fixed |
 | [Y5](Y5-two-accounts-one-key.md) | 1 | In Python and Rust, account 2^31 + n had the key of account n | Fixed |
@@ -558,7 +574,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1000](Z1000-after-a-gap-the-feed-stops.md) | 2 | After a gap, the feed stops reading an archive, so payments that it keeps never come | Fixed |
 | [Z1001](Z1001-a-subscription-gets-status-200-before.md) | 2 | A subscription gets status 200 before it has begun, and skips payments with no gap | Fixed |
 | [Z1002](Z1002-a-validator-or-a-gateway-hangs.md) | 2 | A validator or a gateway hangs when its own logging blocks | Fixed |
-| [Z1003](Z1003-a-pause-of-one-second-at.md) | 2 | A pause of one second at an archive turns a receipt into a final `receipt_expired` | Partly fixed |
+| [Z1003](Z1003-a-pause-of-one-second-at.md) | 2 | A pause of one second at an archive turns a receipt into a final `receipt_expired` | Fixed |
 | [Z1004](Z1004-lookups-keep-a-gateway-ready.md) | 2 | Lookups kept validators whose anchors were down "voting" at a gateway | Fixed |
 | [Z1005](Z1005-a-damaged-watermark.md) | 2 | One bad bit in the watermark deleted the whole log | Fixed |
 | [Z1006](Z1006-a-bad-sector-under-a-blob.md) | 3 | An unreadable blob or spare ended the validator at every start | Fixed |
@@ -661,7 +677,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1422](Z1422-restore-unpays-a-counter-sale.md) | 1 | A restore took back sales that a till had made | Fixed |
 | [Z1423](Z1423-restore-credits-a-refunded-deposit.md) | 2 | A restore credited a deposit that had been refunded | Fixed |
 | [Z1424](Z1424-small-late-payment-is-kept.md) | 3 | `refund_late` kept a small payment that was no dust | Fixed |
-| [Z1425](Z1425-beaten-row-paid-again-after-a-restore.md) | 2 | a beaten row that was paid under a new id was paid again after a restore | Partly fixed |
+| [Z1425](Z1425-beaten-row-paid-again-after-a-restore.md) | 2 | a beaten row that was paid under a new id was paid again after a restore | Fixed |
 | [Z1426](Z1426-no-deposits-after-a-lost-machine.md) | 2 | Wallets refused every deposit link after a lost machine | Fixed |
 | [Z1427](Z1427-no-sale-at-an-offline-counter.md) | 2 | the browser wallet could not pay at a counter whose shop had no connection | Fixed |
 | [Z1428](Z1428-refunded-invoice-turns-paid.md) | 2 | After a lost machine, a refunded invoice turned `paid` | Fixed |
@@ -688,22 +704,22 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1560](Z1560-two-schemas-two-send-logs.md) | 1 | Two schemas gave one service two send logs | Fixed |
 | [Z1561](Z1561-treasury-sends-a-cancelled-payment.md) | 1 | The treasury sent a payment that its wallet had cancelled | Fixed |
 | [Z1580](Z1580-not-found-of-a-confirmed-transfer.md) | 2 | A lookup said `not_found` of a confirmed transfer | Fixed |
-| [Z1581](Z1581-a-gateway-forgets-what-it-let-go.md) | 2 | A gateway that restarts, or lets many transfers go, forgets one that is locked | Open |
-| [Z1600](Z1600-many-payers-delay-a-receipt.md) | 3 | A stock from many payers delays a receipt at the gate | Open |
+| [Z1581](Z1581-a-gateway-forgets-what-it-let-go.md) | 2 | A gateway that restarts, or lets many transfers go, forgets one that is locked | Partly fixed |
+| [Z1600](Z1600-many-payers-delay-a-receipt.md) | 3 | A stock from many payers delays a receipt at the gate | Fixed |
 | [Z1640](Z1640-a-greeting-blocked-a-start.md) | 3 | An indexer or a shop hung at its greeting if nothing read its output | Fixed |
 | [Z1641](Z1641-repeats-hid-a-rival.md) | 2 | A restarted indexer missed a rival among old repeats | Fixed |
 | [Z1642](Z1642-a-snapshot-revived-an-approval.md) | 2 | A snapshot revived a revoked approval | Fixed |
-| [Z1643](Z1643-a-validator-that-gets-a-new-vault.md) | 3 | A validator that gets a new vault folder at the upgrade takes it for unmounted, and stops voting | Open |
+| [Z1643](Z1643-a-validator-that-gets-a-new-vault.md) | 3 | A validator that gets a new vault folder at the upgrade takes it for unmounted, and stops voting | Fixed |
 | [Z1644](Z1644-a-local-address-excused-another.md) | 2 | A name with one local address excused its others from TLS | Fixed |
 | [Z1645](Z1645-balances-still-dropped-rows.md) | 3 | `lantern balances` still dropped some first rows | Fixed |
 | [Z1646](Z1646-balances-refused-titles.md) | 3 | Y12's fix refused sound sheets that had a title | Fixed |
 | [Z1647](Z1647-a-mistyped-url-showed-its-password.md) | 3 | A URL with `?` and `&` mixed up had its password printed | Fixed |
 | [Z1648](Z1648-a-new-store-wrote-under-a-mount-point.md) | 2 | After a lost store, a validator wrote under an unmounted vault | Fixed |
-| [Z1649](Z1649-a-start-that-must-claim-its-anchor.md) | 3 | A start that must claim its anchor waits on a full disk, though copying and pruning would make room | Open |
+| [Z1649](Z1649-a-start-that-must-claim-its-anchor.md) | 3 | A start that must claim its anchor waits on a full disk, though copying and pruning would make room | Fixed |
 | [Z1655](Z1655-one-word-covers-unnamed-rows.md) | 2 | a payout named only the first row that was paid apart | Fixed |
 | [Z1656](Z1656-void-rows-skip-the-check.md) | 2 | a payout whose rows turned out void paid again one that was paid apart | Fixed |
 | [Z1657](Z1657-paid-before-is-ignored.md) | 3 | `pay --reference` advised `--paid-before`, and ignored it | Fixed |
-| [Z1658](Z1658-offline-folder-trusts-a-beaten-row.md) | 2 | `lantern sign` paid an order again after its folder had lost a slot | Partly fixed |
+| [Z1658](Z1658-offline-folder-trusts-a-beaten-row.md) | 2 | `lantern sign` paid an order again after its folder had lost a slot | Fixed |
 | [Z1659](Z1659-hsm-payout-cannot-resume.md) | 2 | after the upgrade, an HSM's long payout could not be resumed | Fixed |
 | [Z1660](Z1660-upgrade-takes-a-deposit-for-an-order.md) | 2 | the upgrade took a payment that was cancelled too late for a link | Fixed |
 | [Z1661](Z1661-hsm-folder-is-stuck.md) | 2 | after the upgrade, a paid row with no seal stopped an HSM's folder | Fixed |
@@ -722,23 +738,71 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1687](Z1687-a-restore-reopens-a-closed-line.md) | 2 | A restore reopened a write-off's closed line | Fixed |
 | [Z1688](Z1688-a-restore-counts-a-payout-twice.md) | 2 | A restore counted a resolved payout twice | Fixed |
 | [Z1689](Z1689-a-write-off-moves-to-another-day.md) | 2 | After a restore, a write-off left its closed period | Partly fixed |
-| [Z1690](Z1690-a-restore-reorders-payments.md) | 3 | With two logs in files, a restore announces paid invoices as partial | Open |
+| [Z1690](Z1690-a-restore-reorders-payments.md) | 3 | With two logs in files, a restore announces paid invoices as partial | Fixed |
 | [Z1691](Z1691-a-new-limit-forgets-the-day.md) | 3 | After an upgrade, or when `per_day` was first set, two limits passed around midnight | Fixed |
 | [Z1692](Z1692-an-upgrade-refuses-old-statements.md) | 3 | Books that lack a payment give no statement after the upgrade | Open |
-| [Z1693](Z1693-a-signing-treasury-signs-nothing.md) | 3 | A timed-out payment by hand stopped every payout, and nothing said why | Partly fixed |
+| [Z1693](Z1693-a-signing-treasury-signs-nothing.md) | 3 | A timed-out payment by hand stopped every payout, and nothing said why | Fixed |
 | [Z1694](Z1694-a-restore-refunds-what-was-kept.md) | 3 | A restore refunded late money that the shop had chosen to keep | Fixed |
-| [Z1700](Z1700-an-archives-second-pause.md) | 2 | An archive's second short pause within an hour makes a receipt `receipt_expired` | Partly fixed |
+| [Z1700](Z1700-an-archives-second-pause.md) | 2 | An archive's second short pause within an hour makes a receipt `receipt_expired` | Fixed |
 | [Z1701](Z1701-a-laggard-uses-up-an-openings-try.md) | 2 | A lagging validator uses up an opening's first try, so reads and lookups miss it | Partly fixed |
 | [Z1702](Z1702-a-peer-that-cannot-vote-hides-a-holder.md) | 3 | A peer that is heard and cannot vote keeps stranded holders from getting a relay | Fixed |
-| [Z1703](Z1703-an-old-gateway-unmarks-a-cursor.md) | 3 | After a gap, one event from an older gateway makes a feed skip an archive | Open |
+| [Z1703](Z1703-an-old-gateway-unmarks-a-cursor.md) | 3 | After a gap, one event from an older gateway makes a feed skip an archive | Fixed |
 | [Z1704](Z1704-a-stale-mark-keeps-a-dead-home.md) | 2 | A gateway that has a quorum leaves a payment at a dead home for 28 s | Fixed |
-| [Z1705](Z1705-each-dead-home-costs-a-round.md) | 3 | Each partly cut sibling takes a round to find out, so a payment needs over 30 s | Open |
+| [Z1705](Z1705-each-dead-home-costs-a-round.md) | 3 | Each partly cut sibling takes a round to find out, so a payment needs over 30 s | Partly fixed |
 | [Z1706](Z1706-another-reason-pins-an-unfunded-transfer.md) | 3 | A quick refusal for another reason pins an unfunded transfer to its slot | Fixed |
-| [Z1715](Z1715-lantern-trust-adopts-the-tenure-of-a.md) | 1 | `lantern trust` adopts the tenure of a standby that still runs, and two receipts for one slot verify, with no liar | Partly fixed |
-| [Z1716](Z1716-after-a-trusted-start-on-a-fast.md) | 1 | After a trusted start on a fast clock, a later twin is adopted, and both sign rivals | Partly fixed |
-| [Z1717](Z1717-a-key-file-that-was-enrolled-on.md) | 1 | A key file that was enrolled on a fast clock escapes its bar, and signs rivals | Open |
-| [Z1718](Z1718-with-an-anchor-both-commands-of-the.md) | 2 | With an anchor, both commands of the guide's way out of Z1672 are refused | Open |
-| [Z1719](Z1719-two-processes-that-recover-together-on-two.md) | 3 | Two processes that recover together, on two primaries, keep each other from voting for over a minute, and neither says why | Open |
-| [Z1720](Z1720-after-a-move-on-this-build-619b9194.md) | 2 | After a move on this build, 619b9194 takes the farewell for a copy, and does not recover | Open |
-| [Z1721](Z1721-after-the-upgrade-a-current-key-file.md) | 2 | After the upgrade, a current key file is barred at its next lost disk | Open |
+| [Z1715](Z1715-lantern-trust-adopts-the-tenure-of-a.md) | 1 | `lantern trust` adopts the tenure of a standby that still runs, and two receipts for one slot verify, with no liar | Fixed |
+| [Z1716](Z1716-after-a-trusted-start-on-a-fast.md) | 1 | After a trusted start on a fast clock, a later twin is adopted, and both sign rivals | Fixed |
+| [Z1717](Z1717-a-key-file-that-was-enrolled-on.md) | 1 | A key file that was enrolled on a fast clock escapes its bar, and signs rivals | Fixed |
+| [Z1718](Z1718-with-an-anchor-both-commands-of-the.md) | 2 | With an anchor, both commands of the guide's way out of Z1672 are refused | Fixed |
+| [Z1719](Z1719-two-processes-that-recover-together-on-two.md) | 3 | Two processes that recover together, on two primaries, keep each other from voting for over a minute, and neither says why | Fixed |
+| [Z1720](Z1720-after-a-move-on-this-build-619b9194.md) | 2 | After a move on this build, 619b9194 takes the farewell for a copy, and does not recover | Fixed |
+| [Z1721](Z1721-after-the-upgrade-a-current-key-file.md) | 2 | After the upgrade, a current key file is barred at its next lost disk | Fixed |
+| [Z1800](Z1800-a-shared-lookup-is-stale.md) | 2 | A lookup says `not_found` just after the receipt was given | Fixed |
+| [Z1801](Z1801-missing-though-an-archive-has-it.md) | 2 | A feed calls a sum `missing`, and then shows every payment of it | Fixed |
+| [Z1802](Z1802-copies-take-every-ticket.md) | 3 | A stranger that keeps sending a payer's transfer keeps the receipt from that payer | Fixed |
+| [Z1803](Z1803-a-restarted-gateway-denies-rosters.md) | 3 | A restarted gateway says that no roster is open | Fixed |
+| [Z1804](Z1804-a-laggard-denies-an-account.md) | 3 | A gateway with no quorum says that an account does not exist | Fixed |
+| [Z1805](Z1805-a-proof-is-never-saved.md) | 3 | A proof of two votes that comes while the disk is full is never saved | Fixed |
+| [Z1806](Z1806-lookups-queue-for-minutes.md) | 3 | In an outage, lookups of receipts stay open for minutes | Fixed |
+| [Z1807](Z1807-a-replay-drops-a-new-transfer.md) | 2 | A stranger's replay has the gateway drop that payer's new transfer | Fixed |
+| [Z1808](Z1808-idle-lists-keep-a-merchant-out.md) | 3 | Forty idle feeds keep out every later subscriber of several accounts | Fixed |
+| [Z1809](Z1809-both-votes-and-no-proof.md) | 3 | A gateway sees both of a liar's votes, and shows no proof | Fixed |
+| [Z1820](Z1820-an-hsm-never-comes-back.md) | 2 | after its HSM was away, a wallet signed nothing until its restart | Fixed |
+| [Z1821](Z1821-a-proof-stops-an-account.md) | 2 | after a `cancel`, one lying gateway stopped an account | Fixed |
+| [Z1822](Z1822-a-full-disk-ruined-the-settings.md) | 2 | On a full disk, `lantern merchant key` ruined the settings | Fixed |
+| [Z1823](Z1823-a-small-withdrawal-hung.md) | 3 | With no quorum, a withdrawal of less than the reserve hung, and got 503 | Fixed |
+| [Z1824](Z1824-a-hung-hsm-outlasts-the-timeout.md) | 3 | while its HSM hung, a command ignored its timeout | Fixed |
+| [Z1825](Z1825-a-link-in-capitals.md) | 3 | a link in capitals lost its terms | Fixed |
+| [Z1826](Z1826-more-doubtful-files.md) | 3 | more doubtful payout files were paid | Partly fixed |
+| [Z1827](Z1827-a-failed-set-up-cannot-be-repeated.md) | 3 | after a disk fault, `wallet create` and `merchant init` could not be repeated | Fixed |
+| [Z1828](Z1828-one-bad-page-hid-a-payment.md) | 2 | After one bad page from an indexer, the service never got that payment from it | Fixed |
+| [Z1829](Z1829-a-joined-folder-is-refused.md) | 2 | Python and the merchant service refused the folder that `lantern join` makes | Fixed |
+| [Z1830](Z1830-a-skipped-lane-leaves-money.md) | 2 | an opening that skipped a lane left a given-up transfer payable | Fixed |
+| [Z1831](Z1831-thaw-says-that-it-signed-twice.md) | 3 | `thaw --lost-device` called a poor account frozen | Fixed |
+| [Z1832](Z1832-paid-in-time-and-refunded-as-late.md) | 2 | A payment that was in time was refunded as late | Fixed |
+| [Z1860](Z1860-a-standby-keeps-a-stale-fence.md) | 1 | A standby that was cut off recovers on a fence from before the validator's last votes | Fixed |
+| [Z1861](Z1861-a-fence-passes-within-a-tick.md) | 3 | A recovery never ends if each tick takes longer than Δ | Fixed |
+| [Z1875](Z1875-a-liar-dates-a-payment-late.md) | 2 | A liar has a punctual payment certified again, and the shop calls it late | Open |
+| [Z1890](Z1890-an-event-source-gives-up.md) | 3 | A browser's `EventSource` gives up on a feed that cannot begin yet | Fixed |
+| [Z1891](Z1891-a-crowd-with-no-turns.md) | 3 | A crowded queue stops, though senders wait and its window is free | Fixed |
+| [Z1892](Z1892-a-stale-not-yet.md) | 2 | After a stall, a gateway says `missing_predecessor` of a transfer whose predecessor is paid | Fixed |
+| [Z1905](Z1905-a-replaced-wallets-phrase.md) | 3 | the browser kept a replaced wallet's phrase under its key | Fixed |
+| [Z1925](Z1925-a-new-init-forgot-a-search-that-was-given-up.md) | 3 | A new `init` forgot a search that was given up | Fixed |
+| [Z1926](Z1926-a-returned-withdrawal-stayed-unmatched.md) | 2 | After a lost machine, a withdrawal that came back was never its customer's | Fixed |
+| [Z1927](Z1927-a-receipt-was-never-delivered.md) | 3 | A receipt that was handed in just before a stop was never delivered | Fixed |
+| [Z1928](Z1928-a-wait-missed-the-other-instance.md) | 3 | `?wait=` on an invoice missed what the other instance did | Fixed |
+| [Z1929](Z1929-a-learning-treasury-gave-too-high-a-balance.md) | 3 | Books that were learning gave a balance that was too high | Fixed |
+| [Z1930](Z1930-the-checkout-offered-kept-money.md) | 3 | After "Keep the money", the checkout page still sent the payer for a refund | Fixed |
+| [Z1931](Z1931-one-lost-receipt-held-up-the-older-ones.md) | 3 | One payout's lost receipt kept older ones from being fetched | Fixed |
+| [Z1932](Z1932-a-restore-took-second-receipts-last.md) | 3 | A restore took second receipts last, and told of other events | Fixed |
+| [Z1933](Z1933-lost-dust-is-never-delivered.md) | 3 | Dust that the ledger has lost fails `/health` for good | Open |
 | [Z1950](Z1950-a-first-read-sends-a-signed-payment.md) | 2 | a wallet's first read sent a payment that another process had only signed | Fixed |
+| [Z1960](Z1960-requests-shut-the-gate.md) | 2 | Ten messages from one liar shrank every gate, and honest payments stalled | Fixed |
+| [Z1961](Z1961-a-long-run-never-settles.md) | 2 | A shrunken gate never took a valid receipt of a long run | Fixed |
+| [Z1962](Z1962-a-seal-makes-a-payment-late.md) | 2 | A liar had punctual payments sealed late, and the shop expired their invoices | Fixed |
+| [Z1963](Z1963-a-laggard-redates-receipts.md) | 2 | With no liar, catching up gave old payments new dates | Fixed |
+| [Z1964](Z1964-redelivery-crawls.md) | 3 | Receipts of a long run were refused for 26 s of each turn | Fixed |
+| [Z1965](Z1965-abandoned-transfers-wait.md) | 2 | Behind a shrunken gate, abandoned transfers stayed locked, and reads waited | Fixed |
+| [Z1975](Z1975-a-survey-calls-once.md) | 3 | One stall ended `lantern roster status --until` | Fixed |
+| [Z1976](Z1976-information-waits-behind-lists.md) | 2 | On a busy gateway, a flood of long lists held up account information | Fixed |
+| [Z1977](Z1977-the-checks-thaw-races-a-timeout.md) | 3 | The outside check's `thaw` raced a command's timeout | Fixed |

@@ -1,6 +1,6 @@
 # Tenures without clocks
 
-> 2027-01-09, `8c27150a`.
+> 2027-01-09, `8c27150a`. **Partly holds.** Its tester found Z1985 to Z1992.
 
 ## The problem
 
