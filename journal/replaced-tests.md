@@ -1608,3 +1608,27 @@ So what is left is a choice of cost. The cure that the page names would not pass
 
 `frozen_accounts_do_not_fill_a_disk_for_good` failed once in CI, for the wrong reason. Its logs show that all 8,000 transfers settled, so no account had been frozen. It now checks the four votes, and takes another sender if the split was missed. The sizes, the budget and the assertion are the same.
 A model that did not write it judged it as strict.
+
+## From `8c27150a` to `02215460`
+
+A model that wrote none of them read the changes to older tests, harnesses, checks and planted bugs. It ran nothing. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The check's `leavePending` repeats until the gateway has the transfer | The old set-up [was wrong](bugs/Z1977-the-checks-thaw-races-a-timeout.md). **Its timing changed:** later tries have 8, 16 and 32 s, not 4. No promise has that bound, and every judgement is as strict. |
+| `D110/may-be-held` refuses `unanswered` | Stricter. |
+| `after_a_stale_report_the_hidden_payment_settles_unaided` | An addition, and its sibling's steps are the same. But it is **weaker than the scenario of `41444743`,** since only the doubter sees the rival. Its writer reports that the exact one now fails, with the locks five to two and unsettled. The cause is not known. |
+| Three tests of lookups no longer demand a final 410 after a timer | They demanded Z1003. Stricter on answers, and the 1 s bound stays. **A little weaker** on a transfer's 12 s: it now has 7 s after a lookup that may take 10, and nothing asserts the sum. |
+| W32's full gateway sends an `overloaded` problem, and the deadline is 60 s, not 15 | **Weaker.** By reading, the old test would still fail: a bare 429, as from a proxy, gives a Rust subscriber no gap. |
+| Z1581's `a_restart_does_not_free_the_slot` | Its holders now answer as real ones do, and it asserts more. **Weaker** in one way that nobody listed: the rival comes 60 s after the restart, and not at once. |
+| Z325's second hint has an opening that fits. A cursor gains a zero | As strict. The old hint relied on U23. |
+| An unmounted vault at the upgrade must be refused | As strict. Two other tests still mount one under a running validator. |
+| Doubters wait at 3,999 ms, not 1,999 | Stricter. The old test demanded Z66, and at 1,999 ms they must now vote. |
+| The kill in mid-stream asks again on `Busy` | As strict. The kill now always follows a vote. |
+| Two tests of restored payouts expect a refusal first | As strict on money. They demanded what Z1425's fix refuses. |
+| A tester's script of Z1716 accepts either winner | As strict on rivals, but it need not reach a twin that votes. `a_trusted_start_on_a_fast_clock_passes_no_later_twin` does. |
+| `a-fast-incarnation-hides-a-rival` and `trust-adopts-a-standbys-tenure` gain a second edit | **Weaker,** as in [U61](bugs/U61-planted-bugs-with-two-edits.md), and nobody listed them. Two other planted bugs only follow their code. |
+| The tests of the gate and seals are gone | With their code. L2, Z10 and Z12 keep their expected failures unchanged, and L2 gains one. Z472's trap went too, though it ran with no gate: nothing signs a seal now. |
+| The tests of Z66, Z462, Z1003, Z1425, Z1658, Z1701, Z1703, Z1705 and U23 must pass | Stricter. |
+
+No file in `scenarios/` changed, and no seed but those of seals.

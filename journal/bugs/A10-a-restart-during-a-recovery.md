@@ -38,3 +38,5 @@ Among `3f + 3`, a standby must tell `2f + 2` peers. The dark, the liars and one 
 ## Tests
 
 In `traps/circles.rs`: `a_restart_during_a_recovery_beside_f_dark_needs_nobody`, and `nor_does_an_anchored_restart_or_a_break_among_3f_plus_3`, each with a planted bug. `a_break_during_a_recovery_beside_f_dark_needs_nobody` is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof needs a validator that believes neither its clocks nor its witness about a short break, which is our choice.

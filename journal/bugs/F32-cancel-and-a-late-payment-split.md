@@ -13,3 +13,5 @@
 A second model checked this argument. It holds only for wallets under today's protocol, and does not show that no protocol could mend this. A call-off pays only its owner, so the owner could give the held money to the payee, if the ledger credited that slot once. That is a sketch, and is not built.
 
 **Test.** `a_payment_that_races_its_call_off_is_paid_or_cancelled`, in `crates/client/tests/sdk/cancelling.rs`, is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that no wallet can avoid the split, and a ledger that credited the slot once might still let an honest owner pay the held money to its payee.

@@ -38,3 +38,5 @@ In `gateway-rules/tests/gateway/asking.rs`, `validators_do_not_count_as_voting_a
 ## The independent attack
 
 A gateway lost its link to one honest validator of four, and a liar cast no vote, or only refusals. After 20 s it had paid nobody, and still counted a quorum as voting. The second and third rules came of that. Nobody else has attacked the third.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof fails except for an idle gateway: a 503 breaks no promise, and a liar whose vote is needed can already bring one about by falling silent.

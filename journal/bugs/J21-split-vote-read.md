@@ -1,6 +1,6 @@
 # J21: A read does not count an equivocator's withheld certificate when the votes are split
 
-> 2027-01-02, `c5ff2a6`. **No fix is possible.**
+> 2027-01-02, `c5ff2a6`. **A limit.**
 
 ## How it showed
 
@@ -26,3 +26,5 @@ Expected to fail: `a_read_counts_a_withheld_certificate_when_the_votes_are_split
 ## The independent attack
 
 The argument holds, by reading. In the second run A shows its vote for T, and D has voted for T′ and is slow, so the reader gets the same three answers. To wait for D would let one dark validator stop the read.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) found that it holds, wherever the votes are split.

@@ -33,3 +33,5 @@ Expected to fail: `a_vote_that_only_its_sender_saw_binds_a_validator_that_loses_
 ## The independent attack
 
 The argument holds, by reading: the runs with and without the first vote differ only in the lost disk and in what the sender keeps. To count the two signatures as proof of a lie would therefore be wrong.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof holds with no anchor, but an anchor could hold the locks.

@@ -27,7 +27,7 @@ Each peer may have only so many of those open, so at the default budget liars ca
 If each side's own locks leave no leeway, as on a file system that is no larger than they are, they stay open until it is enlarged. No rule of voting can mend that state: a lock may have been part of a certificate, so none may be dropped, and a vote needs one on the disk.
 A real validator stops taking locks well before then, and keeps an eighth of its file system. But one batch can overshoot a tiny budget, and locks that [never settle](K9-frozen-accounts-fill-disks.md) can use up any leeway.
 
-## The part that is a limit
+## An argument that a part is a limit
 
 Suppose that over `f` validators' file systems hold nothing but open locks, and that no transfer is locked by all of a quorum, even with every validator that has room. A certificate needs a vote of a full one that lacks the lock. It must first store that lock, so it must drop another.
 But it cannot tell that the `f` validators which it has not heard from did not certify that other, with its own vote. Without the lock it could sign a rival. So while `f` may be silent, no rule finishes every such state.
@@ -60,3 +60,5 @@ Counted twice, those took from 84% of its budget to well over twice it. Checkpoi
 **What is left.** If open locks fill more than `f` validators' budgets and their voting reserves, those cannot take each other's, and locks that need their votes are never finished. By default that takes over twenty million locks.
 
 **What a user can do.** Raise `disk_budget_mib`, and enlarge the file system.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof says nothing of avoiding that state, and overlooks that a lock could be made smaller without being dropped.

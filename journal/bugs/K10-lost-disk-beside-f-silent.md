@@ -1,8 +1,8 @@
 # K10: A lost disk beside `f` silent validators stops the network
 
-> 2027-01-02, `c5ff2a6`. **Fixed for a reboot with an anchor, and where `n > 3f + 1`; a stated limit otherwise.**
+> 2027-01-02, `c5ff2a6`. **Open.**
 
-**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** A recovery needs `2f + 1` reports, and not `n − f`, so the argument below holds only at `n = 3f + 1`. An anchored validator needs no report after a reboot. What is left is [a stated limit](../../docs/security.md#old-and-lost-disks), and its tests check that the validator waits, and then votes once a peer returns or its operator speaks. The rest of this page is from before.
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** A recovery needs `2f + 1` reports, and not `n − f`, so the argument below holds only at `n = 3f + 1`. An anchored validator needs no report after a reboot. What is left is [a limit](../../docs/security.md#old-and-lost-disks) only with no anchor, and its tests check that the validator waits, and then votes once a peer returns or its operator speaks. The rest of this page is from before.
 
 ## How it showed
 
@@ -28,3 +28,5 @@ Expected to fail: `a_lost_disk_beside_f_silent_validators_recovers`, `a_reboot_b
 ## The independent attack
 
 The argument holds for `n = 3f + 1`, by reading. The validator, the `f` liars and the `f` silent ones make the quorum of `2f + 1`, and nobody honest who answers saw the vote.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) opened this again, since the proof holds only with no anchor, and an anchor could hold the locks.

@@ -27,7 +27,7 @@ For budgets between those **we tried refusing by size,** in two ways, with real 
 Both are worse than the bug. What is left to try is to check a batch before it is weighed, and only then lock it, which splits the safety core's vote in two.
 A validator that the others need also [goes beyond its budget](K8-full-validator-waits.md) on purpose.
 
-## The part that is a limit
+## An argument that a part is a limit
 
 A vote may leave only once each new lock is durable, and a lock holds its signed transfer, so that others can finish it. That is 160 bytes, which the senders choose. A batch of 8,192 so needs 1.25 MiB.
 So with a smaller budget, a validator either goes over it or never votes on that batch. This proves nothing for larger budgets, which stay an open bug.
@@ -53,3 +53,5 @@ By reading, any other refused entry makes a validator full at most its own size 
 **What is left.** A vote on one large batch can take a store over a budget of under about 40 MiB. No fix is possible for one that is smaller than the batch. For the others, two were tried, and were worse.
 
 **What a user can do.** Use a budget of gigabytes, on a file system that is a seventh larger.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the largest batch and the least budget are both our choices, so a start could refuse such a budget, and larger ones have no proof.

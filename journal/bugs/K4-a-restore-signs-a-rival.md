@@ -49,3 +49,5 @@ The test that was expected to fail is now `a_transfer_that_a_gateway_sits_on_cos
 `where_no_account_can_thaw_a_transfer_that_a_gateway_sat_on_freezes_one_until_a_rival_wins` shows the older network: the wallet gives the proof, signs nothing more, and goes on if a rival wins.
 
 That money may be held is still open. `a_rival_that_a_wallet_could_not_see_holds_no_money`, in `crates/client/tests/sdk/thawing.rs`, is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that no wallet can avoid the split, and a ledger that credited the slot once might still let an honest owner pay the held money to its payee.

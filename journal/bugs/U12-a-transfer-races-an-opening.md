@@ -11,3 +11,5 @@
 **Fix.** None, in a wallet under today's protocol.
 
 **Test.** `an_opening_rules_out_a_transfer_that_races_it`, in `crates/client/tests/sdk/thawing.rs`, is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that no wallet can avoid the split, and a ledger that credited the slot once might still let an honest owner pay the held money to its payee.

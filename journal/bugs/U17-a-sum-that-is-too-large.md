@@ -26,3 +26,5 @@ A subscriber that states a sum has every validator's log read from its cursor.
 ## Tests
 
 In `gateway-rules/tests/gateway/feed.rs`, `a_sum_that_is_too_large_skips_no_receipt_that_is_still_kept`. `a_sum_that_is_too_large_hides_no_loss` is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since it is our choice that `held` is a sum, and a digest of the receipts could not be copied from a read.

@@ -26,3 +26,5 @@ Nothing.
 ## Tests
 
 `one_senders_many_rivals_leave_other_accounts_lists_whole` in `sim/tests/traps/lanes/liars.rs` is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof covers only very many rivals and a lock of bounded size, while three rivals are enough today.

@@ -10,3 +10,5 @@
 `619b9194` and later builds know lanes.
 
 **Test.** None, since it needs that build.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since released programs cannot be changed, but nothing shows that servers could not refuse them, as they refuse an old validator, so that they fail without a wrong answer.

@@ -40,3 +40,5 @@ It does not cover a process that reaches a peer that knows, even through a gatew
 ## Tests
 
 All of `traps/rivals.rs`, with a planted bug. `so_does_one_that_reaches_no_peer` is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof covers only a process that reaches no honest peer, and not the wait until a peer is asked, or a second `lantern init`.

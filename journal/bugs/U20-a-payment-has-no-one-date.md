@@ -12,3 +12,5 @@ A new batch needs a new date, or a recovered validator's fence would refuse it. 
 **What there is.** A merchant's periods never change under `dated=recorded`. Holding each period back for a minute would not make the others final, since a second receipt can come at any time.
 
 **Test.** `a_backdated_payment_changes_no_period_that_has_ended`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs), is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the minute is our choice, and one date needs no consensus if the payer signs it in the transfer.

@@ -24,3 +24,5 @@ Where such a peer does refuse, the first read waits for those tries, which take 
 ## Tests
 
 In `sim/tests/traps/lanes/liars.rs`, `an_opening_that_was_spent_past_blocks_no_payment` passes. Its twin after an outage is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof needs an honest peer that refuses a payment for an opening that can no longer be certified, which is our own rule.

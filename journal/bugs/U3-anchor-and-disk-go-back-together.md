@@ -34,3 +34,5 @@ It does not cover these, each of which can still give a second vote:
 ## Tests
 
 In `traps/amnesia.rs`: `a_disk_that_goes_back_with_a_dump_of_its_anchor_gives_no_second_vote`, and the expected failure after it.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof covers only exact images while the other honest voter is out of reach, and not a base backup or a row with no stamp.

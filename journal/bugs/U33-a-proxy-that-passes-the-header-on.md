@@ -24,3 +24,5 @@ Nothing.
 ## Tests
 
 `a_client_behind_a_proxy_that_only_passes_the_header_on_cannot_choose_who_it_is` in `http/src/access.rs` is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof holds for that header, but it is our choice to rely on it, and the PROXY protocol would tell the two apart.

@@ -25,3 +25,5 @@ Nothing.
 ## Tests
 
 `a_reboot_beside_f_silent_validators_needs_no_operator`, in `crates/sim/tests/traps/reboots.rs`, has anchors. `with_f_dark_a_reboot_ends_at_its_operators_word` shows the wait without them.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) found that it holds, for validators with no anchor.

@@ -1,6 +1,6 @@
 # U38: if more than `f` disks are lost at once, none recovers by itself
 
-> 2027-01-09, `619b9194`. Rank 2. **A limit.**
+> 2027-01-09, `619b9194`. Rank 2. **Open.**
 
 ## How it showed
 
@@ -21,3 +21,5 @@ Nothing.
 ## Tests
 
 `more_than_f_lost_disks_wait_until_their_operators_accept_the_loss`, in `crates/sim/tests/traps/doubts.rs`.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) opened this again, since the proof holds only with no anchor, and an anchor could hold the locks.

@@ -10,3 +10,5 @@
 Likewise, a log that cannot be read, in a table or at another instance, may hold a cancellation that the books have lost.
 
 **Test.** `a_service_with_its_log_in_files_signs_after_a_reboot`, in [`machines.rs`](../../crates/merchant/tests/service/machines.rs), is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since a mark of the log that validators kept would tell a reboot from a snapshot, though the wait for a log that is out of reach is sound.

@@ -10,3 +10,5 @@
 In the invoice's case, validators hold the same locks whether or not the payer has a certificate. So to expire it may deny a payment that was in time.
 
 **Test.** `a_payout_whose_receipt_is_gone_holds_up_no_other`, in [`pruned.rs`](../../crates/merchant/tests/service/pruned.rs), is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the held invoice follows from J21, but it is our choice that receipts are pruned and that a read gives only sums.

@@ -21,3 +21,5 @@ Nothing.
 ## Tests
 
 `crates/sim/tests/traps/lanes` shows what a thaw holds and frees.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) found that no design can give the larger of two rivals back to its owner, which does not excuse an honest owner's hold.

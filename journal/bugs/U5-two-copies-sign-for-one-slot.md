@@ -14,3 +14,5 @@ To agree first which one may is consensus between two, which a network of transf
 **What was weighed.** Refusing a second instance that has no table would not help, since a copy with its own books sees no other instance. Refusing every key that has no table would stop the refunds of each shop with one machine.
 
 **Test.** `a_copy_with_its_log_in_files_signs_no_rival`, in [`machines.rs`](../../crates/merchant/tests/service/machines.rs), is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since two copies need no consensus to keep each other out: each could draw a number and claim the account at a quorum, and sign only if it saw no other claim.

@@ -21,3 +21,5 @@ Nothing.
 ## Tests
 
 [Z861's](Z861-lost-with-its-only-holder.md) test, on real processes.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) found that it holds.

@@ -32,3 +32,5 @@ That rests on three premises: a recovery fences by time, a liar's clock may not 
 ## Tests
 
 In `traps/amnesia.rs`: `among_seven_two_slow_clocks…`, with a planted bug. `two_clocks_that_go_back_together…` is expected to fail. It shows the unfenced vote, and no second receipt.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since to fence by time is our choice, an anchor's time goes unused, and the case of fast clocks has no proof.

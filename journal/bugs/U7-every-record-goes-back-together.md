@@ -12,3 +12,5 @@
 Refusing a second instance with no table ends that. It was not done: it stops every such service at the upgrade, and most fault tests of restores would have to be replaced. This case has no test.
 
 **Test.** `a_cancellation_is_lost_if_the_table_the_books_and_the_disk_all_go_back`, in [`table.rs`](../../crates/merchant/tests/service/table.rs), passes only while the first case is open.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since it is our choice that a cancellation leaves no mark with validators, and the second case has no proof.

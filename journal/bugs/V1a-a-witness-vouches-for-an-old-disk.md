@@ -32,3 +32,5 @@ It covers neither of the two cases above. Nor does it cover a snapshot that is r
 ## Tests
 
 `a_restart_asks_whether_its_key_has_run_elsewhere` in `traps/rivals.rs`, and `on_a_real_network_only_a_witness_in_memory…` in `cli/tests/anchor/operating.rs`. `with_no_anchor_a_disk_that_goes_back_with_its_witness_is_not_noticed`, in `traps/amnesia.rs`, is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof covers only a snapshot of memory while no peer that saw more is in reach.

@@ -11,3 +11,5 @@
 **Fix.** None. That argument is for wallets under today's protocol. It does not cover the default of near gateways, which makes the race possible with no fault. One order of gateways for every region would narrow it, for a longer round trip.
 
 **Test.** `a_rival_that_a_wallet_could_not_see_holds_no_money`, in `crates/client/tests/sdk/thawing.rs`, is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that no wallet can avoid the split, and a ledger that credited the slot once might still let an honest owner pay the held money to its payee.

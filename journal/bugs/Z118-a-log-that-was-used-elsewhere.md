@@ -1,6 +1,6 @@
 # Z118: A service that moved, and comes back to its old machine without its data, denies what it did on the new one
 
-> 2027-01-02, `f38c1b5`. **Fixed** on 2027-01-08, by [a send log in a shared table](../decisions/a-shared-send-log.md), with which the tests below pass. The rest of this page is about a log in files, where it is a stated limit.
+> 2027-01-02, `f38c1b5`. **Open.** That is for a log in files, which the rest of this page is about. [A send log in a shared table](../decisions/a-shared-send-log.md) mends it, and the tests below pass with one.
 
 ## How it showed
 A service is moved to another machine, makes an invoice there, and cancels a payout. It comes back to the first machine, which has not rebooted, with a send log and a database from before the move.
@@ -53,3 +53,5 @@ But in Z113's test a service that had lost nothing gave 503 for a waiting payout
 
 ## What is open
 With the log in files, `a_cancellation_on_another_machine_holds_on_the_first` is expected to fail. A moved log halts, and resuming now sends an opening or fillers, which the first machine sees. So this takes a copy that was never resumed.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) found this open for a log in files, since it is our choice that validators keep no mark of the log.

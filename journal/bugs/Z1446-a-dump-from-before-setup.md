@@ -31,3 +31,5 @@ So to take a table with no id by its row would undo [Q2's fix](Q2-two-roles-two-
 
 `a_dump_from_before_setup_is_known_only_in_its_old_place_and_vouches_for_nothing` in `cli/tests/anchor/tables.rs`.
 `a_dump_from_before_the_table_had_an_id_needs_no_operator`, in `cli/tests/anchor/operating.rs`, is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since it is our choice to decide from the key file and the table alone, without the store or the peers.

@@ -24,3 +24,5 @@ The fix of U2 stays, since two voters were worse. A doubt in place of the recove
 ## Tests
 
 In `traps/rivals.rs`, `a_twin_that_never_voted_stops_no_payment_beside_a_dark_validator` is expected to fail. The test after it shows the way out.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof does not cover a twin that was ended before any report, or one that was stopped cleanly and could sign that it never voted.

@@ -29,3 +29,5 @@ To believe such a row would bring back Z400, U3 and W30a, which spend money twic
 It has no act that promotes a replica. Its timetable with `-anchor` and seed 1510 was run twice, on debug builds and four cores.
 The first run, before the fixes of Z1670 to Z1678, **failed** `D6/hung` twice: a wallet's transfer did not reach the gateway that was to sit on it within the command's 4 s. Other tests ran on those cores at both moments, but that is not shown to be the cause.
 The second, after those fixes and with the cores nearly to itself, passed. In both, the only other checks to break were the two that are excused.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof does not cover a validator that can ask the old primary, or one that kept running through a short silence.

@@ -61,3 +61,5 @@ A covered payment still raises no `payment.missing`, since the service cannot kn
 
 **Why the service cannot know.** Take an opening balance of 50.00, a read of 100.00, and one receipt for 50.00 that validators cannot place. Either that payment is new, and nothing is missing, or it is old, and a deposit is hidden.
 The read and the receipt are the same in both, so to report a loss in the second is to report a false one in the first. It would take a read that lists payments. `an_old_payment_does_not_stand_in_for_a_hidden_deposit`, in `proofs.rs`, is expected to fail.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since it is our choice that a read gives only a sum.

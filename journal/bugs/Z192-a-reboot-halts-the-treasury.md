@@ -1,6 +1,6 @@
 # Z192: After a reboot, the merchant service sends nothing until its operator resumes it
 
-> 2027-01-02, `cee337b`. **Fixed** on 2027-01-08, by [a send log in a shared table](../decisions/a-shared-send-log.md), with which the tests below pass. The rest of this page is about a log in files, where it is a stated limit.
+> 2027-01-02, `cee337b`. **Fixed** on 2027-01-08, by [a send log in a shared table](../decisions/a-shared-send-log.md), with which the tests below pass. The rest of this page is about a log in files, where it is open, as [U40](U40-a-reboot-halts-the-treasury.md).
 
 ## How it showed
 

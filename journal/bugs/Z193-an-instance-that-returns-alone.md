@@ -1,6 +1,6 @@
 # Z193: A merchant instance that returns alone does not take over
 
-> 2027-01-02, `cee337b`. **Fixed** on 2027-01-08, by [a send log in a shared table](../decisions/a-shared-send-log.md), with which the tests below pass. Its test is now `an_instance_that_returns_alone_takes_over`. The rest of this page is about a log in files, where it is a stated limit.
+> 2027-01-02, `cee337b`. **Fixed** on 2027-01-08, by [a send log in a shared table](../decisions/a-shared-send-log.md), with which the tests below pass. Its test is now `an_instance_that_returns_alone_takes_over`. The rest of this page is about a log in files, where it is open, as [U40](U40-a-reboot-halts-the-treasury.md).
 
 ## How it showed
 

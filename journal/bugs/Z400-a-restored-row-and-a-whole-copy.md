@@ -52,3 +52,5 @@ For a clone and the database's files, `a_restored_row_does_not_vouch_for_a_store
 
 A model that wrote none of the argument checked it, by reading. **It is proved for an exact clone,** given that a reboot must pay beside `f` dark validators. Each history has at most one faulty peer, and A sees the same in both. That is now a stated limit.
 A copy of the files could be caught, and now is. Z401 and Z402 claim no proof.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof covers only an exact image of the server, and not a copy of its files or a row with no stamp.

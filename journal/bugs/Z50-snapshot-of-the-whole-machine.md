@@ -1,6 +1,6 @@
 # Z50: A snapshot that takes the database and the send log back together goes unnoticed
 
-> 2027-01-02, `dc35bdc`. **Fixed** on 2027-01-08, by [a send log in a shared table](../decisions/a-shared-send-log.md), with which the tests below pass. The rest of this page is about a log in files, where it is a stated limit.
+> 2027-01-02, `dc35bdc`. **Open.** That is for a log in files, which the rest of this page is about. [A send log in a shared table](../decisions/a-shared-send-log.md) mends it, and the tests below pass with one.
 
 ## How it showed
 A payout is cancelled, and the machine's disk is put back as it was before. The payout is sent. A slot whose transfer only a gateway holds is signed again.
@@ -56,3 +56,5 @@ With that mended, [the act passed](../runs/checking-every-promise-again.md#on-fc
 The network's knowledge of used slots is tested by `a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasury`.
 
 An independent reviewer read the argument for what is left, and found it sound under today's protocol. It does not rule out a new message by which validators would keep each log's mark. That would show the loss when memory goes back too, though not what was lost. Nobody has built it.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) found this open for a log in files, since it is our choice that validators keep no mark of the log.

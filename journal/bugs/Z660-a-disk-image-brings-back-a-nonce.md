@@ -17,3 +17,5 @@ The file is now in `/dev/shm`, which must be a tmpfs. The cost: a holder needs L
 ## What is left
 
 A snapshot of the whole machine, taken between a holder's two visits, has the same state as one that must sign. So it signs whichever request it is then shown, with the nonce that it has committed to. Only state outside the machine, or another signing scheme, could prevent that. No test shows it.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since a signing scheme that keeps a nonce between two visits is our choice.

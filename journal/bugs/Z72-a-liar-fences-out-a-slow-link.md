@@ -41,3 +41,5 @@ The change of timing took a rare path from the seeds with hoarders, so [that tes
 One reviewer found the attempt safe, and measured the 27 s. Another found the two seeds, and no failure in seeds 9000 to 13000 with the put-off set to nothing.
 
 The first also saw [Z66](Z66-clocks-at-the-edge.md). And `auditing::one_liar_cannot_make_an_audit_fail` was once still running after about 100 s under load, when a timeout cut it. [A fault in its set-up](../replaced-tests.md#a-liar-whose-cut-came-too-soon) was later found to do that.
+
+A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that some bound exists while recovery fences by time, and both that and the 5 s are our choices.
