@@ -155,6 +155,14 @@ impl ClickHouse {
             return Err(StoreError::Unusable(why));
         }
 
+        // An old disk may come back after its number has gone to another server. One of the two then takes a free one.
+        if known.len() > count {
+            return Err(named_twice());
+        }
+        let mut numbers = BTreeSet::new();
+        let displaced = known.extract_if(.., |((number, _), _)| !numbers.insert(*number));
+        new.extend(displaced.map(|(_, shard)| shard));
+
         let has_lost_one = known.len() < count;
         let mut known = known.into_iter().peekable();
         let mut shards = Vec::new();
@@ -175,11 +183,12 @@ impl ClickHouse {
         let lease = Lease::take(&shards[0], term, label.salt).await?;
         check_distinct(&shards).await?;
 
-        if has_lost_one {
+        if has_lost_one || !term.knows(&shards).await? {
             // Once the shard has its number again, nothing else remembers this.
             let damage = Some(Damage::new("a shard has lost its disk"));
             set_note(&shards[0], Damage::NOTE, &encode(&damage)).await?;
         }
+        lease.stamp(&shards, term).await?;
         lease.check().await?;
         for (shard, number) in shards.iter().zip(0_u32..) {
             tables::upgrade(shard).await?;
@@ -204,11 +213,10 @@ impl ClickHouse {
             Some(stock) => stock,
             None => Stock::of(&shards).await?.0,
         };
-        let writing = Mutex::default();
         Ok((
             Self {
                 shards,
-                writing,
+                writing: Mutex::default(),
                 lease,
                 missed_keys: Mutex::default(),
                 stock: Mutex::new(stock),
@@ -388,6 +396,7 @@ impl ClickHouse {
     }
 
     pub async fn is_intact(&self) -> Result<bool> {
+        self.lease.check_stamps(&self.shards).await?;
         let due = self.stock.lock().clone();
         // Rows that are being moved between shards can slip between two shards' answers.
         for _ in 0..2 {
