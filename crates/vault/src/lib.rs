@@ -23,7 +23,7 @@ use lantern_protocol::{Digest, Millis, ValidatorId};
 use listing::Listing;
 use object_store::{
     ObjectStore, ObjectStoreExt as _, RetryConfig,
-    aws::{AmazonS3Builder, Checksum},
+    aws::{AmazonS3, AmazonS3Builder, Checksum},
     local::LocalFileSystem,
     path::Path,
 };
@@ -50,6 +50,8 @@ pub enum VaultError {
     OddKey(&'static str),
     #[error("cannot list {}: {}", .0.display(), .1)]
     Unlisted(PathBuf, std::io::Error),
+    #[error("the listing of {0} is too long to be a vault's")]
+    Endless(String),
     #[error("{0} is too large to be a parcel")]
     NotAParcel(String),
     #[error(transparent)]
@@ -77,7 +79,7 @@ pub struct Vault {
 #[derive(Clone)]
 enum Backend {
     Folder(PathBuf),
-    Bucket(Arc<dyn ObjectStore>),
+    Bucket(Arc<AmazonS3>),
 }
 
 /// The parcels that were made in one hour, by their makers' clocks. Hours sort in order of time.
@@ -203,7 +205,7 @@ impl Vault {
     async fn list(&self, folder: &Path) -> Result<Listing, VaultError> {
         match &self.backend {
             Backend::Folder(vault) => Listing::of_folder(vault.clone(), folder.clone()).await,
-            Backend::Bucket(bucket) => Ok(bucket.list_with_delimiter(Some(folder)).await?.into()),
+            Backend::Bucket(bucket) => Listing::of_bucket(bucket, folder).await,
         }
     }
 

@@ -5,10 +5,17 @@
 
 use crate::{VaultError, blocking};
 use object_store::{
-    ListResult,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore as _},
     path::{Path, PathPart},
 };
 use std::{fs, io, path::PathBuf};
+
+/// The memory that a bucket's listing may take. It holds about a million parcels' names.
+const MAX_BYTES: usize = 128 << 20;
+
+/// A page counts for at least this much, so that a listing of empty pages ends too.
+const LEAST_PAGE_BYTES: usize = 16 << 10;
 
 /// What is directly in one folder of a vault.
 #[derive(Default)]
@@ -17,16 +24,34 @@ pub(crate) struct Listing {
     pub objects: Vec<Path>,
 }
 
-impl From<ListResult> for Listing {
-    fn from(listed: ListResult) -> Self {
-        Self {
-            folders: listed.common_prefixes,
-            objects: listed.objects.into_iter().map(|it| it.location).collect(),
-        }
-    }
-}
-
 impl Listing {
+    /// Lists `folder`, in a `bucket` that may send pages for ever.
+    pub async fn of_bucket(bucket: &AmazonS3, folder: &Path) -> Result<Self, VaultError> {
+        let prefix = format!("{folder}/");
+        let mut options = PaginatedListOptions {
+            delimiter: Some("/".into()),
+            ..PaginatedListOptions::default()
+        };
+        let (mut listing, mut bytes) = (Self::default(), 0);
+        while bytes < MAX_BYTES {
+            let page = bucket
+                .list_paginated(Some(&prefix), options.clone())
+                .await?;
+            let folders = page.result.common_prefixes;
+            let objects = Vec::from_iter(page.result.objects.into_iter().map(|it| it.location));
+            let size = |name: &Path| size_of::<Path>() + name.as_ref().len();
+            bytes += LEAST_PAGE_BYTES.max(folders.iter().chain(&objects).map(size).sum());
+            listing.folders.extend(folders);
+            listing.objects.extend(objects);
+
+            options.page_token = page.page_token.filter(|token| !token.is_empty());
+            if options.page_token.is_none() {
+                return Ok(listing);
+            }
+        }
+        Err(VaultError::Endless(prefix))
+    }
+
     /// Lists `folder`, in the `vault` on a file system.
     pub async fn of_folder(vault: PathBuf, folder: Path) -> Result<Self, VaultError> {
         let place = vault.join(folder.as_ref());

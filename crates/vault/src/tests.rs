@@ -53,3 +53,30 @@ fn a_key_may_end_in_a_line_break_and_one_within_it_is_named() {
     let refusal = key_in(KEY_ID, "one\ntwo").unwrap_err().to_string();
     assert!(refusal.contains(KEY_ID) && !refusal.contains("two"));
 }
+
+/// A vault whose listing has this many pages, each with one long name.
+async fn vault_of_pages(pages: usize) -> Vault {
+    let list = move |uri: axum::http::Uri| async move {
+        let mut pairs = uri.query().unwrap().split('&');
+        let token = pairs.find_map(|pair| pair.strip_prefix("continuation-token="));
+        let page = token.map_or(1, |token| token.parse::<usize>().unwrap() + 1);
+        let more = match page < pages {
+            true => format!("<NextContinuationToken>{page}</NextContinuationToken>"),
+            false => String::new(),
+        };
+        let name = "x".repeat(1 << 20);
+        format!(
+            "<ListBucketResult><CommonPrefixes><Prefix>net/{page}{name}/</Prefix></CommonPrefixes>{more}</ListBucketResult>"
+        )
+    };
+    vault_at(Router::new().fallback(list)).await
+}
+
+/// Z1843.
+#[tokio::test]
+async fn a_listing_is_followed_over_pages_but_not_for_ever() {
+    assert_eq!(vault_of_pages(3).await.hours().await.unwrap().len(), 3);
+    let hours = vault_of_pages(150).await.hours().await;
+    let refusal = hours.map(|hours| hours.len()).unwrap_err().to_string();
+    assert!(refusal.contains("too long"), "{refusal}");
+}
