@@ -30,6 +30,8 @@ pub enum Flaw {
     TrustTellsNobody,
     /// A trusted start may outrank a rival after it has joined (bug Z1716).
     WordLasts,
+    /// A trusted start may outrank a rival that has voted since the word (bugs Z1985 and Z1990).
+    WordHasNoDate,
     /// A process signs for a fence that has passed (bug Z1860).
     FenceLasts,
 }
@@ -102,7 +104,7 @@ impl Model for Scenario {
         let (it, has) = (&mut next.processes[me], |flaw| self.flaw == Some(flaw));
         let needs_tenure = it.own.is_none() || it.shown > it.own;
         let may_sign = match it.has_joined {
-            false => !(is_trusted && it.misses),
+            false => !(is_trusted && it.misses) || has(Flaw::WordHasNoDate),
             true => is_trusted && has(Flaw::WordLasts),
         };
         let is_lodged = match is_trusted {

@@ -13,13 +13,14 @@ fn one_of_two_stops() {
     }
 }
 
-/// Bugs Z1715, Z1716 and Z1860.
+/// Bugs Z1715, Z1716, Z1860 and Z1985.
 #[test]
 fn each_rule_is_needed() {
     for (trusted, weakened, property) in [
         (2, NoNonce, ONE_STOPS),
         (1, TrustTellsNobody, ONE_STOPS),
         (1, WordLasts, NOTHING_EARLIER_IS_MISSED),
+        (1, WordHasNoDate, NOTHING_EARLIER_IS_MISSED),
         (0, FenceLasts, NOTHING_EARLIER_IS_MISSED),
     ] {
         let flaw = Some(weakened);

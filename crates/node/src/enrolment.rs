@@ -197,7 +197,7 @@ pub fn vouch_alone(config: &Config) -> Result<(), Error> {
     }
     declare_alone(config, &store, now())?;
     let mut testimony = witness.testimony();
-    if let Testimony::Word(index) | Testimony::Vouched(index) = &mut testimony
+    if let Testimony::Word(index) | Testimony::Vouched(index, _) = &mut testimony
         && end.is_some_and(|end| end.index == *index)
     {
         *index += 1;

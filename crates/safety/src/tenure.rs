@@ -177,11 +177,16 @@ impl Safety {
     /// Tells it which leavings came before its key was enrolled in its anchor.
     pub fn set_enrolled_after(&mut self, time: Option<WallTime>) {
         self.tenancy.enrolled_after = time;
+        if time.is_none() && self.wal.is_anchored() && self.tenancy.word.is_some() {
+            // No row shows that this is the anchor with which the log joined.
+            self.log_established(false);
+        }
     }
 
     /// What a key file that an older build wrote would say of that, if this is a plain restart of a log that has joined with its anchor.
     pub fn proved_enrolled_after(&self) -> Option<WallTime> {
-        let is_plain = self.phase() == Phase::Joining && !self.is_doubting();
+        let is_plain =
+            self.phase() == Phase::Joining && !self.is_doubting() && self.tenancy.word.is_none();
         let is_proved = is_plain && self.tenancy.denials.superseded.is_empty();
         let own = self.tenure_of(self.me)?;
         (is_proved && self.tenancy.is_established).then_some(WallTime(own.attested))
@@ -207,7 +212,8 @@ impl Safety {
     fn needs_tenure(&self) -> bool {
         match self.fence_to_request() {
             None if self.takes_key_on_trust() => {
-                self.tenancy.word == Some(rivals::Word::Given) || self.rival_tenure().is_some()
+                self.tenancy.word.is_some_and(|word| !word.is_signed)
+                    || self.rival_tenure().is_some()
             }
             None => {
                 let is_signed = self.tenure_of(self.me).is_some_and(|it| it.is_anchored);
@@ -215,9 +221,7 @@ impl Safety {
                     || (self.is_enrolling() && self.tenancy.alone_at.is_some())
             }
             fence => {
-                self.tenancy.signed_for != fence
-                    || self.rival_tenure().is_some()
-                    || self.has_more_to_clear()
+                self.tenancy.signed_for != fence || self.is_passed() || self.has_more_to_clear()
             }
         }
     }
@@ -248,6 +252,7 @@ impl Safety {
                 true => Some(now.max(self.tenancy.enrolled_after).unwrap_or_default()),
                 false => self.tenancy.left_at.min(now),
             };
+            let vouched_at = now.min(self.vouched_at());
             let tenure = Tenure {
                 attested: match known_at {
                     Some(time) => time.0.max(last.attested.saturating_add(1)),
@@ -255,8 +260,12 @@ impl Safety {
                 },
                 since: match fence {
                     Some(_) if now.is_none() => last.since.saturating_add(1),
-                    Some(fence) => fence.0.max(last.since.saturating_add(1)),
-                    None if self.takes_key_on_trust() => now?.0.max(last.since.saturating_add(1)),
+                    Some(fence) => fence
+                        .0
+                        .max(last.since.max(self.last_fence_shown()).saturating_add(1)),
+                    None if self.takes_key_on_trust() => {
+                        vouched_at?.0.max(last.since.saturating_add(1))
+                    }
                     None => self.takeovers.asked.get(&self.me)?.0,
                 },
                 is_anchored,
@@ -267,7 +276,9 @@ impl Safety {
                 cleared: self.take_clearance(now).0,
             };
             self.tenancy.signed_for = fence;
-            self.tenancy.word = self.tenancy.word.and(Some(rivals::Word::Signed));
+            if let Some(word) = &mut self.tenancy.word {
+                word.is_signed = true;
+            }
             self.tenancy.told.clear();
             let signed = self.sign(tenure);
             self.tenancy.supersede(&signed);

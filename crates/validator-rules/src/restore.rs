@@ -84,7 +84,7 @@ pub struct Restore {
     /// If it doubts its disk: whether its operator trusts that.
     doubt: Option<bool>,
     /// Whether it restarts on the word of `lantern trust`.
-    is_vouched: bool,
+    vouched_at: Option<WallTime>,
     list: List,
 }
 
@@ -131,7 +131,7 @@ impl Restore {
             jump: None,
             is_jump_unlisted: false,
             doubt: None,
-            is_vouched: false,
+            vouched_at: None,
             follows_break: false,
             list: List::Unread,
             first_id: decode(&secret(b"asks")[..8]).expect("eight bytes are a number"),
@@ -367,7 +367,10 @@ impl Restore {
     pub fn consult(&mut self, testimony: Testimony, trusts_disk: bool) -> (Witness, Start) {
         let (witness, start) = Witness::judge(&mut self.replay, testimony);
         self.doubt = (start == Start::Doubt).then_some(trusts_disk);
-        self.is_vouched = start == Start::Restart && matches!(testimony, Testimony::Vouched(_));
+        self.vouched_at = match (start, testimony) {
+            (Start::Restart, Testimony::Vouched(_, time)) => Some(WallTime(time)),
+            _ => None,
+        };
         (witness, start)
     }
 
@@ -393,8 +396,8 @@ impl Restore {
             None => safety.end_claims_doubt(),
         }
 
-        if self.is_vouched {
-            safety.note_vouched();
+        if let Some(time) = self.vouched_at {
+            safety.note_vouched(time);
         }
         if is_unlisted {
             safety.log_note(UNKNOWN_RECEIPTS);

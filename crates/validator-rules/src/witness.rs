@@ -11,7 +11,7 @@
 //! An anchor speaks where the witness is silent. Where both speak, the harsher verdict wins.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::Position;
+use lantern_protocol::{Millis, Position};
 use lantern_safety::{Record, Replay, WallTime, anchor::Standing};
 
 /// What outlives the process.
@@ -29,8 +29,8 @@ pub enum Testimony {
     },
     /// An operator's command has found that the log is whole, when it ended at this index.
     Word(u64),
-    /// The same, by `lantern trust`. That also answers whatever doubt an anchor raises.
-    Vouched(u64),
+    /// The same, by `lantern trust` at this time. That also answers whatever doubt an anchor raises.
+    Vouched(u64, Millis),
 }
 
 impl Testimony {
@@ -39,7 +39,7 @@ impl Testimony {
         match self {
             Self::Nothing => false,
             Self::Seen { synced, written } => (synced..=written).contains(&end),
-            Self::Word(index) | Self::Vouched(index) => end.index == index,
+            Self::Word(index) | Self::Vouched(index, _) => end.index == index,
         }
     }
 
@@ -48,7 +48,7 @@ impl Testimony {
         match self {
             Self::Nothing => false,
             Self::Seen { synced, .. } => end < synced,
-            Self::Word(index) | Self::Vouched(index) => end.index < index,
+            Self::Word(index) | Self::Vouched(index, _) => end.index < index,
         }
     }
 }
@@ -81,7 +81,7 @@ impl Witness {
         let end = replay.position();
         let (mut start, latest) = match testimony {
             Testimony::Seen { synced, written } if end < synced => (Start::Rollback, written),
-            Testimony::Word(index) | Testimony::Vouched(index) if end.index == index => {
+            Testimony::Word(index) | Testimony::Vouched(index, _) if end.index == index => {
                 (Start::Restart, end)
             }
             _ if replay.standing() == Some(Standing::Doubted) => (Start::Doubt, end),

@@ -1,7 +1,7 @@
 //! Another process that has taken the key, where no anchor can say so: there is none, or it has two primaries, or the key has left it.
 //!
 //! 1. Whatever takes the key signs a tenure, above all that it is shown, and leaves that with its peers before it votes. So does a
-//!    start on its operator's word, and joining uses the word up.
+//!    start on its operator's word. That tenure is dated by the word, and joining uses the word up.
 //! 2. No two processes with no anchor sign the same tenure, since each puts a number of its own in it.
 //! 3. One that has joined never signs again without a new fence. If it is shown a greater tenure, it stops voting.
 //! 4. A fence that has passed does not cover what a rival has signed since. So no tenure is the first for such a fence, or outranks
@@ -12,15 +12,17 @@
 
 use crate::{Record, Safety, WallTime, recovery::Loss};
 use lantern_protocol::{
-    Verify as _,
+    Millis, Verify as _,
     wire::{Tenure, Tenures},
 };
 
-/// How far a start has got with its operator's word that the disk holds every vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Word {
-    Given,
-    Signed,
+/// An operator's word that the disk holds every vote.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Word {
+    /// It says nothing of a process that began after this.
+    pub given_at: WallTime,
+    /// Whether a tenure has passed it on.
+    pub is_signed: bool,
 }
 
 impl Safety {
@@ -48,9 +50,25 @@ impl Safety {
             })
     }
 
-    /// This start follows `lantern trust`.
-    pub fn note_vouched(&mut self) {
-        self.tenancy.word = Some(Word::Given);
+    /// This start follows `lantern trust`, which ran at that time.
+    pub fn note_vouched(&mut self, given_at: WallTime) {
+        let is_signed = false;
+        self.tenancy.word = Some(Word {
+            given_at,
+            is_signed,
+        });
+    }
+
+    /// The word came before this start, which `began` then by peers' clocks. Ours may have been fast.
+    pub fn limit_word(&mut self, began: WallTime) {
+        if let Some(word) = &mut self.tenancy.word {
+            word.given_at = word.given_at.min(began);
+        }
+    }
+
+    /// When its operator's word was given, until it joins.
+    pub fn vouched_at(&self) -> Option<WallTime> {
+        self.tenancy.word.map(|word| word.given_at)
     }
 
     /// Whether it takes the key on that word, with no fence. With an anchor, the word covers only the rivals of a recovery that
@@ -63,10 +81,24 @@ impl Safety {
         self.tenancy.word.is_some() && self.fence_to_request().is_none() && is_covered
     }
 
+    /// Whether it has been shown a greater tenure than its own, or a later one. The first after a leaving outranks some later ones.
+    pub(super) fn is_passed(&self) -> bool {
+        let own = self.tenure_of(self.me).filter(|own| !own.is_anchored);
+        self.rival_tenure().is_some() || own.is_some_and(|own| self.last_fence_shown() > own.since)
+    }
+
+    /// The latest `since` with no anchor that peers have shown in our name, if we have none either.
+    pub(super) fn last_fence_shown(&self) -> Millis {
+        match self.wal.is_anchored() {
+            true => 0,
+            false => self.tenancy.past.unanchored.0,
+        }
+    }
+
     /// Rule 4: whether it must [take another fence](Self::take_fence) before it signs.
     pub fn is_fence_stale(&self, now: WallTime) -> bool {
         let signed_until = (self.tenure_of(self.me))
-            .filter(|_| self.rival_tenure().is_none() && !self.tenancy.is_undated)
+            .filter(|_| !self.is_passed() && !self.tenancy.is_undated)
             .map(|own| WallTime(own.since));
         let fence = self.fence_to_request();
         fence > signed_until && fence < Some(now) && !self.is_barred()

@@ -385,6 +385,111 @@ fn a_trusted_start_on_a_fast_clock_passes_no_later_twin() {
     }
 }
 
+/// Bug Z1985. The word is true when it is given.
+#[test]
+fn a_word_covers_no_standby_that_begins_after_it() {
+    for has_standby in [true, false] {
+        let mut cluster = honest_cluster();
+        let standby = empty_twin(&mut cluster);
+        cluster.stop_and_vouch(0);
+        if has_standby {
+            cluster.start(standby);
+            joins(&mut cluster, standby);
+            cluster.crash(standby);
+        }
+        cluster.run(10_000);
+        cluster.start(0);
+        joins(&mut cluster, 0);
+        assert_eq!(cluster.count(0, Event::Recovering) > 0, has_standby);
+    }
+}
+
+/// Bug Z1990. It signs before it is shown the twin, and must not outrank that unseen.
+#[test]
+fn a_trusted_start_that_was_cut_off_dates_its_tenure_by_the_word() {
+    for ahead in [0, 3_600_000] {
+        let mut cluster = honest_cluster();
+        cluster.isolate(0);
+        cluster.skew(0, ahead);
+        cluster.vouch_for_disk(0);
+        cluster.run(10_000);
+        let twins = unanchored_tenure(&cluster, 0);
+        cluster.run(20_000);
+        cluster.skew(0, 0);
+        cluster.heal();
+        joins(&mut cluster, 0);
+        cluster.run(1_000);
+        cluster.tell(0, 1..4, Request::Tenure(twins));
+        assert!(
+            cluster.run_until(6_000, |it| !it.is_voting(0)),
+            "it votes on"
+        );
+    }
+}
+
+/// What a standby with no anchor signs as it takes its fence now.
+fn unanchored_tenure(cluster: &Cluster, attested: u64) -> Signed<Tenure> {
+    let founding = &cluster.founding;
+    let tenure = Tenure {
+        attested,
+        since: cluster.time(1).wall + founding.network.parameters().skew_ms,
+        fence: 1,
+        ..Tenure::default()
+    };
+    Signed::new(&founding.network, 0, &founding.keys[0], tenure)
+}
+
+/// Bug Z1986. It is cut off between signing its tenure and telling that, and a standby takes over.
+#[test]
+fn the_first_recovery_after_a_leaving_fences_off_a_later_standby() {
+    let mut cluster = anchored();
+    cluster.run(10_000);
+    let farewell = say_farewell(&mut cluster);
+    cluster.start(0);
+    let own = |it: &Cluster| it.validator(0).safety().tenure_of(0).unwrap();
+    assert!(cluster.run_until(60_000, |it| it.is_running(0) && !own(it).is_anchored));
+    cluster.isolate(0);
+    cluster.run(20_000);
+    let standbys = unanchored_tenure(&cluster, farewell.attested);
+    let standby = cluster.add_twin(0);
+    cluster.crash(standby);
+    cluster.tell(standby, 1..4, Request::Tenure(standbys.clone()));
+    cluster.run(20_000);
+    assert_eq!(
+        cluster.validator(1).safety().tenure_of(0),
+        Some(standbys.statement)
+    );
+
+    let last_vote = cluster.time(0).wall;
+    cluster.heal();
+    joins(&mut cluster, 0);
+    assert!(own(&cluster).since > last_vote, "its fence is stale");
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Bug Z1989. The store has joined with the second anchor, and the key file does not say that it is for that one.
+#[test]
+fn a_word_proves_nothing_about_an_older_builds_key_file() {
+    let mut cluster = anchored();
+    cluster.run(1_000);
+    say_farewell(&mut cluster);
+    cluster.anchor(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+
+    cluster.undate_key(0);
+    cluster.vouch_for_disk(0);
+    for _start in 0..2 {
+        assert!(cluster.run_until(60_000, |it| it.is_running(0)));
+        assert_eq!(cluster.validator(0).safety().proved_enrolled_after(), None);
+        assert!(!cluster.run_until(30_000, |it| it.is_voting(0)));
+        cluster.crash(0);
+        cluster.start(0);
+    }
+}
+
 /// Bug Z1860. The standby takes its fence, and then the first process helps to certify a payment, and stops.
 #[test]
 fn a_standby_that_was_cut_off_recovers_what_was_signed_meanwhile() {

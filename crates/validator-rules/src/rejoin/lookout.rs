@@ -81,6 +81,9 @@ impl Lookout {
             // That may wait for a clock that is far out to be set.
             self.began.wall = self.began_by(replica, replica.own_clock());
         }
+        if replica.is_clock_limited() {
+            replica.limit_word(self.began_by(replica, replica.now().wall));
+        }
         let safety = replica.safety();
         let Some(rival) = safety.later_rival().filter(|_| !safety.is_calling_roll()) else {
             self.informers.clear();
@@ -126,7 +129,12 @@ impl Lookout {
         }
 
         let now = replica.now().wall;
-        let is_later = replica.is_clock_limited() && since > self.began_by(replica, now) + skew * 2;
+        // A fence is Δ ahead of a clock that may be Δ behind, so any after the word may be a later process's.
+        let latest_before = match safety.vouched_at() {
+            Some(word) if safety.takes_key_on_trust() && !is_anchored => word,
+            _ => self.began_by(replica, now) + skew * 2,
+        };
+        let is_later = replica.is_clock_limited() && since > latest_before;
         if needs_fence(replica) {
             // One from the future was signed when all clocks were fast.
             let is_alive =

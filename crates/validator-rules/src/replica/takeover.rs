@@ -56,6 +56,10 @@ impl Replica {
         self.count_if_replaced(is_replaced)
     }
 
+    pub fn limit_word(&mut self, began: WallTime) {
+        self.safety.limit_word(began);
+    }
+
     pub fn set_enrolled_after(&mut self, time: Option<WallTime>) {
         self.safety.set_enrolled_after(time);
     }
