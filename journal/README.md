@@ -219,7 +219,6 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 |---|---|
 | [Testing `d4ce3c25`](runs/testing-d4ce3c25.md) | Eight testers' records and leads, and a verdict on each promise. |
 | [What mending `619b9194` cost](runs/what-mending-619b9194-cost.md) | Payments on one machine, before and after the fixes of rank 1. |
-| [What the documents admitted](runs/what-the-documents-admitted.md) | The ways to fail that the documents and this journal admitted, gathered in one list. |
 | [Testing `619b9194` again](runs/testing-619b9194-again.md) | Three more testers: their records, what held, and the leads that nobody followed. |
 | [A machine for each validator](runs/a-machine-for-each-validator.md) | Nine runs at full size. The target held, and so did 400,000 a second. What holds the tail, the rate and the reads. |
 | [The final figures](runs/the-final-figures.md) | The build that ships, at full size. |

@@ -36,3 +36,5 @@ To prefer older or richer accounts would do the same, since the flood's may be a
 **What is left.** Transfers are free, so very many addresses can together offer more than the network carries. A gateway [serves idle accounts first](../../docs/gateway.md#crowds). But new or busy ones can wait without bound, and so can any behind [enough accounts that are as idle](../../docs/security.md#crowding-out-other-callers). For that, no fix is possible.
 
 **What a user can do.** Get a token from a gateway's operator. Operators should list their gateways at validators.
+
+U42, and what is left of J8, are cases of this.

@@ -314,6 +314,31 @@ fn more_than_f_lost_disks_wait_until_their_operators_accept_the_loss() {
     lose_two_disks(anchored_cluster());
 }
 
+/// Bug U38. An anchor that held the locks could end this wait.
+#[test]
+#[should_panic(expected = "they wait for their operators")]
+fn more_than_f_lost_disks_recover_from_their_anchors() {
+    let mut cluster = anchored_cluster();
+    for id in 0..2 {
+        cluster.wipe(id);
+        cluster.start(id);
+    }
+    let has_joined = cluster.run_until(60_000, |it| it.is_voting(0));
+    assert!(has_joined, "they wait for their operators");
+}
+
+/// Bug K10. So could it this one.
+#[test]
+#[should_panic(expected = "it waits for the dark one")]
+fn a_lost_disk_beside_f_dark_recovers_from_its_anchor() {
+    let mut cluster = anchored_cluster();
+    cluster.crash(LIAR);
+    cluster.wipe(0);
+    cluster.start(0);
+    let has_joined = cluster.run_until(60_000, |it| it.is_voting(0));
+    assert!(has_joined, "it waits for the dark one");
+}
+
 fn lose_two_disks(mut cluster: Cluster) {
     bob_pays(&mut cluster, 0..4);
     pays_in_secret(&mut cluster, &[0, 2], &[LIAR]);
