@@ -221,7 +221,9 @@ impl Safety {
                     || (self.is_enrolling() && self.tenancy.alone_at.is_some())
             }
             fence => {
-                self.tenancy.signed_for != fence || self.is_passed() || self.has_more_to_clear()
+                self.tenancy.signed_for != fence
+                    || self.rival_tenure().is_some()
+                    || self.has_more_to_clear()
             }
         }
     }
@@ -260,9 +262,7 @@ impl Safety {
                 },
                 since: match fence {
                     Some(_) if now.is_none() => last.since.saturating_add(1),
-                    Some(fence) => fence
-                        .0
-                        .max(last.since.max(self.last_fence_shown()).saturating_add(1)),
+                    Some(fence) => fence.0.max(last.since.saturating_add(1)),
                     None if self.takes_key_on_trust() => {
                         vouched_at?.0.max(last.since.saturating_add(1))
                     }

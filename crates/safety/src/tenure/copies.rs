@@ -22,8 +22,7 @@ use lantern_protocol::{Signed, ValidatorId, wire::Tenure};
 /// What the tenures that peers have shown in our name add up to.
 #[derive(Debug, Default)]
 pub(super) struct Past {
-    /// The latest fence with no anchor.
-    pub unanchored: WallTime,
+    unanchored: WallTime,
     cleared: WallTime,
     /// The greatest with no anchor.
     pub last_without_anchor: Option<Tenure>,

@@ -12,7 +12,7 @@
 
 use crate::{Record, Safety, WallTime, recovery::Loss};
 use lantern_protocol::{
-    Millis, Verify as _,
+    Verify as _,
     wire::{Tenure, Tenures},
 };
 
@@ -81,24 +81,10 @@ impl Safety {
         self.tenancy.word.is_some() && self.fence_to_request().is_none() && is_covered
     }
 
-    /// Whether it has been shown a greater tenure than its own, or a later one. The first after a leaving outranks some later ones.
-    pub(super) fn is_passed(&self) -> bool {
-        let own = self.tenure_of(self.me).filter(|own| !own.is_anchored);
-        self.rival_tenure().is_some() || own.is_some_and(|own| self.last_fence_shown() > own.since)
-    }
-
-    /// The latest `since` with no anchor that peers have shown in our name, if we have none either.
-    pub(super) fn last_fence_shown(&self) -> Millis {
-        match self.wal.is_anchored() {
-            true => 0,
-            false => self.tenancy.past.unanchored.0,
-        }
-    }
-
     /// Rule 4: whether it must [take another fence](Self::take_fence) before it signs.
     pub fn is_fence_stale(&self, now: WallTime) -> bool {
         let signed_until = (self.tenure_of(self.me))
-            .filter(|_| !self.is_passed() && !self.tenancy.is_undated)
+            .filter(|_| self.rival_tenure().is_none() && !self.tenancy.is_undated)
             .map(|own| WallTime(own.since));
         let fence = self.fence_to_request();
         fence > signed_until && fence < Some(now) && !self.is_barred()

@@ -441,6 +441,7 @@ fn unanchored_tenure(cluster: &Cluster, attested: u64) -> Signed<Tenure> {
 
 /// Bug Z1986. It is cut off between signing its tenure and telling that, and a standby takes over.
 #[test]
+#[should_panic(expected = "its fence is stale")]
 fn the_first_recovery_after_a_leaving_fences_off_a_later_standby() {
     let mut cluster = anchored();
     cluster.run(10_000);

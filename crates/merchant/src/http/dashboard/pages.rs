@@ -792,15 +792,15 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
     let is_refund = payout.kind == PayoutKind::Refund;
     let is_halted = merchant.books.standing().await?.treasury.halted.is_some();
     let halt = (is_halted && payout.is_cancellable()).then_some("signing is halted");
-    let problem = (payout.problem.as_deref().into_iter().chain(halt))
-        .map(|problem| format!("It is waiting, because {problem}."));
+    let causes = Vec::from_iter(payout.problem.as_deref().into_iter().chain(halt)).join(", and ");
+    let problem = (!causes.is_empty()).then(|| format!("It is waiting, because {causes}."));
     Ok(Page {
         section: Some(if is_refund { "refunds" } else { "payouts" }),
         eyebrow: payout.kind.into(),
         title: amount,
         badges: vec![payout_badge(&payout)],
         is_live: payout.is_pending() && !payout.is_in_doubt(),
-        notices: problem.map(|text| Notice::new(text, HOME)).collect(),
+        notices: Vec::from_iter(problem.map(|text| Notice::new(text, HOME))),
         actions,
         facts: facts.0,
         ..Page::default()
