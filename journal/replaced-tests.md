@@ -1632,3 +1632,8 @@ A model that wrote none of them read the changes to older tests, harnesses, chec
 | The tests of Z66, Z462, Z1003, Z1425, Z1658, Z1701, Z1703, Z1705 and U23 must pass | Stricter. |
 
 No file in `scenarios/` changed, and no seed but those of seals.
+
+## Counting an archive's transfers
+
+`exported`, in `cli/tests/validator/indexing.rs`, dialled once for each page. It failed once on a busy machine, with no word of why. The validator was voting, and by reading it refuses no export then, so we infer a timeout or a hang-up.
+It now dials again if there is no answer. Any refusal still fails, and the counts are judged as before. Nobody else has judged this change.
