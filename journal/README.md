@@ -217,6 +217,8 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 
 | Page | What was run |
 |---|---|
+| [Where the documents were weaker](runs/where-the-documents-were-weaker.md) | What became of each place where a document weakened a promise. |
+| [Checking the proofs](runs/checking-the-proofs.md) | A model judged each claim that a bug cannot be fixed. |
 | [Testing `d4ce3c25`](runs/testing-d4ce3c25.md) | Eight testers' records and leads, and a verdict on each promise. |
 | [What mending `619b9194` cost](runs/what-mending-619b9194-cost.md) | Payments on one machine, before and after the fixes of rank 1. |
 | [Testing `619b9194` again](runs/testing-619b9194-again.md) | Three more testers: their records, what held, and the leads that nobody followed. |

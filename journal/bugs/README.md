@@ -500,6 +500,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Partly fixed |
 | [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | Open |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
+| [U9](U9-going-back-to-the-first-release.md) | 2 | going back to 0.1.0 can spend money twice | Open |
 | [U10](U10-prune-left-one-copy.md) | 2 | `prune` left one indexer with the only copy of a receipt | Fixed |
 | [U11](U11-deposit-links-after-lost-books.md) | 2 | Deposit links stopped matching once the books were lost | Fixed |
 | [U12](U12-a-transfer-races-an-opening.md) | 2 | a gateway races an opening with a transfer that it kept | Open |
@@ -513,15 +514,19 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Partly fixed |
 | [U24](U24-liars-and-a-listed-gateway.md) | 3 | the README hid that `f + 1` liars and a listed gateway can spend anyone's money | Fixed |
 | [U25](U25-a-key-cannot-be-replaced.md) | 3 | a validator's key cannot be replaced | A missing feature |
+| [U26](U26-old-shares-still-sign.md) | 2 | a holder who was replaced can still sign, with another's old backup | Open |
 | [U27](U27-one-key-opened-the-phrase.md) | 2 | one key opened the browser wallet's phrase | Fixed |
 | [U28](U28-weak-sslmode.md) | 2 | A server was believed with no check of its certificate | Fixed |
 | [U30](U30-two-limits-around-midnight.md) | 2 | A stolen key could take two days' limits around midnight | Fixed |
+| [U31](U31-a-revoked-roster-opens.md) | 3 | a roster that operators have revoked may still open | Open |
 | [U32](U32-join-follows-redirects.md) | 3 | `lantern join` follows redirects, and may quote a gateway | Fixed |
 | [U33](U33-a-proxy-that-passes-the-header-on.md) | 3 | Behind a proxy that only passes `X-Forwarded-For` on, clients choose who they count as | Open |
 | [U34](U34-answers-held-in-the-kernel.md) | 3 | Strangers hold a validator's answers in the kernel | Partly fixed |
+| [U35](U35-risky-defaults.md) | 3 | some defaults carry risk | Not shown to be a bug |
 | [U36](U36-a-mass-reboot-beside-a-dark-validator.md) | 2 | with no anchors, a mass reboot beside one dark validator waits for operators | A limit |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
-| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit |
+| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | Open |
+| [U39](U39-a-partial-upgrade-strands-a-validator.md) | 2 | a partial upgrade from `8cf3c353` can strand a validator | Open |
 | [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Open |
 | [U41](U41-payouts-wait-for-a-write-off.md) | 3 | Payouts wait for an operator once an earlier one's receipt is gone | Open |
 | [U43](U43-a-gateway-sits-on-transfers.md) | 3 | A gateway that seems well and sits on transfers costs each payment 5 s | Open |
@@ -571,6 +576,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Y23](Y23-a-line-break-in-a-key.md) | 2 | A bucket's key that ended in a line break copied nothing | Fixed |
 | [Y24](Y24-the-list-of-events-refuses-newest.md) | 3 | The list of events refuses `newest`, against the guide | Fixed |
 | [Z870](Z870-stuck-runs-in-a-crowd.md) | 3 | One address's stuck runs halved a crowded gateway's rate | Fixed |
+| [Z871](Z871-a-lost-report.md) | 2 | a fault in the scheduler for crowds, whose report was lost | Not known |
 | [Z1000](Z1000-after-a-gap-the-feed-stops.md) | 2 | After a gap, the feed stops reading an archive, so payments that it keeps never come | Fixed |
 | [Z1001](Z1001-a-subscription-gets-status-200-before.md) | 2 | A subscription gets status 200 before it has begun, and skips payments with no gap | Fixed |
 | [Z1002](Z1002-a-validator-or-a-gateway-hangs.md) | 2 | A validator or a gateway hangs when its own logging blocks | Fixed |
@@ -780,6 +786,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1830](Z1830-a-skipped-lane-leaves-money.md) | 2 | an opening that skipped a lane left a given-up transfer payable | Fixed |
 | [Z1831](Z1831-thaw-says-that-it-signed-twice.md) | 3 | `thaw --lost-device` called a poor account frozen | Fixed |
 | [Z1832](Z1832-paid-in-time-and-refunded-as-late.md) | 2 | A payment that was in time was refunded as late | Fixed |
+| [Z1840](Z1840-a-returned-shard-doubles-payments.md) | 2 | When a shard's volume comes back, statements list its payments twice | Fixed |
+| [Z1841](Z1841-a-returned-shard-ends-the-indexer.md) | 3 | When the first shard's volume comes back, the only indexer exits | Fixed |
+| [Z1842](Z1842-two-shards-swap-numbers.md) | 3 | Two emptied shards swap numbers, and once one is restored the indexer does not start | Fixed |
+| [Z1843](Z1843-an-endless-listing.md) | 3 | A bucket whose listing never ends takes an indexer's memory | Fixed |
+| [Z1844](Z1844-the-unit-cannot-read-a-folder-vault.md) | 3 | The indexer's unit cannot read a folder vault | Fixed |
 | [Z1860](Z1860-a-standby-keeps-a-stale-fence.md) | 1 | A standby that was cut off recovers on a fence from before the validator's last votes | Fixed |
 | [Z1861](Z1861-a-fence-passes-within-a-tick.md) | 3 | A recovery never ends if each tick takes longer than Δ | Fixed |
 | [Z1875](Z1875-a-liar-dates-a-payment-late.md) | 2 | A liar has a punctual payment certified again, and the shop calls it late | Open |
@@ -806,3 +817,15 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1975](Z1975-a-survey-calls-once.md) | 3 | One stall ended `lantern roster status --until` | Fixed |
 | [Z1976](Z1976-information-waits-behind-lists.md) | 2 | On a busy gateway, a flood of long lists held up account information | Fixed |
 | [Z1977](Z1977-the-checks-thaw-races-a-timeout.md) | 3 | The outside check's `thaw` raced a command's timeout | Fixed |
+| [Z1985](Z1985-a-word-covers-a-later-standby.md) | 1 | `lantern trust` covered a standby that began after it | Fixed |
+| [Z1986](Z1986-a-leaving-outranks-a-later-standby.md) | 1 | the first recovery after `anchor leave` joins on a stale fence | Open |
+| [Z1987](Z1987-a-key-file-for-an-anchor-that.md) | 1 | A key file for an anchor that the validator never started on is never barred: two receipts | Open |
+| [Z1988](Z1988-a-leaving-that-reached-no-peer-is.md) | 1 | A leaving that reached no peer is never told if the store enrols again, so the old key file votes: two receipts | Open |
+| [Z1989](Z1989-a-word-lifts-an-old-files-bar.md) | 1 | `lantern trust` lifted the bar on an older build's stale key file | Fixed |
+| [Z1990](Z1990-a-trusted-tenure-outranks-unseen.md) | 1 | a trusted start that was cut off outranked a later twin unseen | Fixed |
+| [Z1991](Z1991-peers-drop-the-farewell-of-an-enrolment.md) | 1 | Peers drop the farewell of an enrolment that waited for a copy, so its key file is never barred: two receipts | Open |
+| [Z2000](Z2000-through-a-sibling-a-receipt-that-all.md) | 3 | Through a sibling, a receipt that all have denied is called "out of reach", with `retry` | Open |
+| [Z2001](Z2001-with-refused-hold-ms-below-a-rounds.md) | 3 | With `refused_hold_ms` below a round's time, an unfunded transfer waits 30 s, and gets `pending` | Open |
+| [Z2002](Z2002-an-eventsource-gets-not-one-byte-for.md) | 3 | An `EventSource` gets not one byte, for as long as a gateway has had no quorum | Open |
+| [Z2003](Z2003-a-restarted-gateway-passes-the-rival-of.md) | 2 | A restarted gateway passes the rival of a locked transfer to its sibling, unchecked, and the account freezes | Open |
+| [Z2004](Z2004-a-later-sequence-that-arrives-first-lets.md) | 2 | A later sequence that arrives first lets a rival past a restarted gateway's check, and the account freezes | Open |
