@@ -829,3 +829,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2002](Z2002-an-eventsource-gets-not-one-byte-for.md) | 3 | An `EventSource` gets not one byte, for as long as a gateway has had no quorum | Open |
 | [Z2003](Z2003-a-restarted-gateway-passes-the-rival-of.md) | 2 | A restarted gateway passes the rival of a locked transfer to its sibling, unchecked, and the account freezes | Open |
 | [Z2004](Z2004-a-later-sequence-that-arrives-first-lets.md) | 2 | A later sequence that arrives first lets a rival past a restarted gateway's check, and the account freezes | Open |
+| [Z2015](Z2015-one-approved-withdrawal-of-less-than-the.md) | 1 | One approved withdrawal of less than the reserve stops all of an exchange's payouts | Open |
+| [Z2016](Z2016-after-a-restore-the-second-run-of.md) | 2 | After a restore, the second run of the same job pays a beaten id again | Open |
+| [Z2017](Z2017-lantern-sign-still-pays-an-order-twice.md) | 2 | `lantern sign` still pays an order twice, if the folder has receipts for 16 older unshown slots | Open |
+| [Z2018](Z2018-a-given-up-transfer-is-still-paid.md) | 3 | A given-up transfer is still paid, if the skipped lane's opening was signed and lost | Open |
+| [Z2019](Z2019-refund-late-still-returns-money-that-was.md) | 3 | `refund_late` still returns money that was paid in time, if the shop cancels the overdue invoice | Open |
+| [Z2020](Z2020-more-expired-links-are-paid-with-no.md) | 3 | More expired links are paid, with no reference | Open |
+| [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Open |
+| [Z2022](Z2022-a-returned-withdrawal-that-was-refunded-is.md) | 2 | A returned withdrawal that was refunded is credited to its customer too | Open |

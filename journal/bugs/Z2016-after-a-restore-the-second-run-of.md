@@ -1,0 +1,15 @@
+# Z2016: After a restore, the second run of the same job pays a beaten id again
+
+> 2027-01-09, `8c27150a`. Rank 2. **Open.**
+
+A model found it, while testing the fixes that followed `8c27150a`. This is its report, with that code's line numbers.
+
+`march` is beaten, and is paid as `march-again`, as the command advises. A restored folder runs both. The first run gets `unsure`, then "already paid".
+**The second run pays `march`,** with no flag: Ann gets 50.00 for 25.00. It shows with `pay` and with `payout`. By reading, one run in the other order does too.
+`docs/wallets.md` line 95 advises just this: "first repeat the old id, which pays nothing and ends the doubt".
+
+- **Promise:** a restore pays nothing twice; Z1425's page says "Fixed".
+- **Cause:** `check_renamed` looks only at unnamed transfers. Repeating `march-again` names its transfer, which says nothing of whether it stood in for `march`.
+- **Before:** by Z1425, it pays in the first run. **Control:** the first run.
+
+Nobody has tried to fix it yet. [Its script](../../check/open-bugs/wallets/z2016_second_run_pays_a_beaten_id.py) shows it. CI does not play that.
