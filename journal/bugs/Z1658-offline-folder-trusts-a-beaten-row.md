@@ -1,6 +1,6 @@
 # Z1658: `lantern sign` paid an order again after its folder had lost a slot
 
-> 2027-01-09, `1471fa41`. Rank 2. **Fixed.**
+> 2027-01-09, `1471fa41`. Rank 2. **Fixed, but for Z2017.**
 
 **Found by** a model, as a tester of `1471fa41`.
 
@@ -15,3 +15,5 @@
 **Test.** `an_offline_folder_signs_no_reference_once_another_copy_has_taken_its_slot`, in `crates/client/tests/sdk/once.rs`.
 
 **The second fix.** A winner that nobody showed still passed, and so did several with the same sum. A draft now works out what the unshown slots paid. If the order fits in that, it lists them too, and a folder that has no receipts for them asks. Such a draft reads the account's whole history from an indexer. With none, a cold key with a long or pruned history needs `--not-paid-before` for a reference. The tests are the two that end in `that_nobody_shows`.
+
+Its tester then found [Z2017](Z2017-lantern-sign-still-pays-an-order-twice.md).

@@ -1,6 +1,8 @@
 # Z1823: With no quorum, a withdrawal of less than the reserve hung, and got 503
 
-> 2027-01-09, `8c27150a`. Rank 3. **Fixed.**
+> 2027-01-09, `8c27150a`. Rank 3. **Open.**
+
+The fix below was undone, with its test, since it caused [Z2015](Z2015-one-approved-withdrawal-of-less-than-the.md), which was worse.
 
 **Found by** a model, as a tester of `8c27150a`.
 

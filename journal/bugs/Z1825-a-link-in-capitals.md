@@ -1,6 +1,6 @@
 # Z1825: a link in capitals lost its terms
 
-> 2027-01-09, `8c27150a`. Rank 3. **Fixed.**
+> 2027-01-09, `8c27150a`. Rank 3. **Fixed, but for Z2020.**
 
 **Found by** a model, as a tester of `8c27150a`.
 
@@ -13,3 +13,5 @@
 **Cost.** Nothing.
 
 **Test.** Those marked Z1825, in `crates/client/tests/sdk/links.rs` and `sdk/typescript/test/link.test.ts`.
+
+Its tester then found [Z2020](Z2020-more-expired-links-are-paid-with-no.md).

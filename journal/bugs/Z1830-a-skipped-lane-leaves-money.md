@@ -1,6 +1,6 @@
 # Z1830: an opening that skipped a lane left a given-up transfer payable
 
-> 2027-01-09, `8c27150a`. Rank 2. **Fixed.**
+> 2027-01-09, `8c27150a`. Rank 2. **Fixed, but for Z2018.**
 
 **Found by** a model, as a tester of `8c27150a`.
 
@@ -13,3 +13,5 @@
 **Cost.** A holder who took no part in an opening that was never sent refuses to skip its lane.
 
 **Test.** `an_offline_folder_skips_only_a_lane_that_has_been_tried`, in `crates/client/tests/sdk/thawing.rs`.
+
+Its tester then found [Z2018](Z2018-a-given-up-transfer-is-still-paid.md).

@@ -1,6 +1,6 @@
 # Z1832: A payment that was in time was refunded as late
 
-> 2027-01-09, `8c27150a`. Rank 2. **Fixed.**
+> 2027-01-09, `8c27150a`. Rank 2. **Fixed, but for Z2019.**
 
 **Found by** a model, as a tester of `d4ce3c25`, in three storms and with no script. A tester of `8c27150a` then wrote one.
 
@@ -17,3 +17,5 @@
 **Cost.** A whole price that is truly late needs a person too, if it comes within about two seconds of the deadline, or while the service or the network is down. The invoice still says `late` until the payer's receipt is posted, since nobody else may have that.
 
 **Test.** `refund_late_leaves_a_price_that_may_have_been_paid_in_time`, in [`second_receipts.rs`](../../crates/merchant/tests/service/second_receipts.rs).
+
+Its tester then found [Z2019](Z2019-refund-late-still-returns-money-that-was.md).

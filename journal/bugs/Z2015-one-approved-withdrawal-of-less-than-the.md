@@ -1,6 +1,6 @@
 # Z2015: One approved withdrawal of less than the reserve stops all of an exchange's payouts
 
-> 2027-01-09, `8c27150a`. Rank 1. **Open.**
+> 2027-01-09, `8c27150a`. Rank 1. **Fixed.**
 
 A model found it, while testing the fixes that followed `8c27150a`. This is its report, with that code's line numbers.
 
@@ -12,4 +12,4 @@ By reading, that lasts until someone else opens that account.
 - **Cause:** `PayoutWrite::open` overwrites the problem `UNVETTED` with the limit's reason, and `approve` clears that. So nothing ever reads the recipient. By reading, the check for a frozen one is lost too.
 - **Before:** does not show it; it answers 503. **Control:** `CONTROL=1` has no pause, and gets 400.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/z2015_approved_small_payout_stops_all.py) shows it. CI does not play that.
+The fix of Z1823 was undone, so such a withdrawal is refused again. The project has no test of this.

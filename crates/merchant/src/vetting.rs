@@ -3,8 +3,8 @@
 //! Once signed, a transfer that validators refuse would hold its slot, and so every later payout, for ever.
 
 use crate::{
-    Error, Merchant, Payout, PayoutKind,
-    books::{UNOPENED, UNVETTED, UNVETTED_PAGE, lane_of},
+    Error, Merchant, Payout,
+    books::{UNVETTED, UNVETTED_PAGE, lane_of},
     records::check_text,
 };
 use futures_util::{StreamExt as _, stream};
@@ -128,7 +128,7 @@ impl Merchant {
             let began = Instant::now();
             let recipient = self.read_recipient(address, must_be_open).await;
             is_silent.fetch_or(began.elapsed() >= FREEZE_TIMEOUT, Relaxed);
-            Some((address, recipient))
+            Some((address, recipient?))
         };
         let reads = stream::iter(wanted)
             .map(read)
@@ -136,29 +136,22 @@ impl Merchant {
         reads.filter_map(std::future::ready).collect().await
     }
 
-    async fn read_recipient(&self, address: Address, must_be_open: bool) -> Recipient {
-        let warning = timeout(FREEZE_TIMEOUT, self.await_warning(address, must_be_open)).await;
-        let warning = warning.unwrap_or(Some(UNVETTED));
-        Recipient {
-            is_unopened: warning == Some(UNOPENED),
-            warning: warning.filter(|&it| it != UNOPENED),
-        }
+    async fn read_recipient(&self, address: Address, must_be_open: bool) -> Option<Recipient> {
+        Some(Recipient {
+            is_unopened: must_be_open
+                && self.client.read(address).await.ok()?.counters.credited == 0,
+            warning: self.warning_about(address).await,
+        })
     }
 
     /// Why a payout to `recipient` must wait. A request is still taken while no quorum answers.
     pub(crate) async fn warning_about(&self, recipient: Address) -> Option<&'static str> {
-        self.read_recipient(recipient, false).await.warning
+        let warning = timeout(FREEZE_TIMEOUT, self.await_warning(recipient)).await;
+        warning.unwrap_or(Some(UNVETTED))
     }
 
     /// The same, for as long as a read may take.
-    async fn await_warning(&self, recipient: Address, must_be_open: bool) -> Option<&'static str> {
-        if must_be_open {
-            match self.client.read(recipient).await {
-                Ok(read) if read.counters.credited > 0 => {}
-                Ok(_) => return Some(UNOPENED),
-                Err(_) => return Some(UNVETTED),
-            }
-        }
+    async fn await_warning(&self, recipient: Address) -> Option<&'static str> {
         match self.client.freeze(recipient).await {
             Ok(None) => None,
             Ok(Some(_)) => {
@@ -226,16 +219,11 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         after = (last.created_at, last.id.to_string());
 
         let mut waiting: HashMap<_, Vec<_>> = HashMap::new();
-        let reserve = merchant.client.network().parameters().reserve;
         for payout in page {
-            let must_be_open = payout.amount < reserve && payout.kind != PayoutKind::Refund;
-            waiting
-                .entry((payout.recipient, must_be_open))
-                .or_default()
-                .push(payout.id);
+            waiting.entry(payout.recipient).or_default().push(payout.id);
         }
-        let ask = |((recipient, must_be_open), ids): ((Address, bool), Vec<Reference>)| async move {
-            let warning = merchant.await_warning(recipient, must_be_open).await;
+        let ask = |(recipient, ids): (Address, Vec<Reference>)| async move {
+            let warning = merchant.await_warning(recipient).await;
             Vec::from_iter(ids.into_iter().map(|id| (id, warning)))
         };
         let reads = stream::iter(waiting)

@@ -4,12 +4,8 @@ use super::Books;
 use crate::{Error, Payout, PayoutStatus};
 use lantern_protocol::Reference;
 
-/// The problem of such a payout, which is `unsigned`.
+/// The problem of such a payout, which is `unsigned`. No other of that status has one.
 pub const UNVETTED: &str = "no quorum has said yet whether its recipient's account is frozen";
-
-/// The only other problem of that status. Validators would refuse the transfer, so it waits until it is cancelled, or the
-/// account is opened.
-pub const UNOPENED: &str = "its recipient is a new account, and it is too little to open that";
 
 /// Picks a page of them, after the time `$1` and the id `$2`.
 pub const UNVETTED_PAGE: &str = "WHERE confirmed_at IS NULL AND status = 'unsigned' AND problem IS NOT NULL \
@@ -20,7 +16,7 @@ impl Payout {
     pub(crate) fn warned(&self, warning: Option<&str>) -> Self {
         match warning {
             None => self.moved_to(PayoutStatus::Unsigned),
-            Some(problem @ (UNVETTED | UNOPENED)) => self.held_in(PayoutStatus::Unsigned, problem),
+            Some(UNVETTED) => self.held_in(PayoutStatus::Unsigned, UNVETTED),
             Some(warning) => self.held_in(PayoutStatus::AwaitingApproval, warning),
         }
     }
@@ -32,9 +28,9 @@ impl Books {
         let mut write = self.write_payouts().await?;
         let ids: Vec<_> = verdicts.iter().map(|&(id, _)| id).collect();
         let mut found = write.by_id(&ids).await?;
-        found.retain(|_, it| matches!(it.problem.as_deref(), Some(UNVETTED | UNOPENED)));
+        found.retain(|_, it| it.problem.as_deref() == Some(UNVETTED));
         for (id, warning) in verdicts {
-            if let Some(payout) = found.get(id).filter(|it| it.problem.as_deref() != *warning) {
+            if let Some(payout) = found.get(id).filter(|_| *warning != Some(UNVETTED)) {
                 write.save(Some(payout), payout.warned(*warning));
             }
         }

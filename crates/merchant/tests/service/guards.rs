@@ -133,25 +133,3 @@ async fn a_daily_limit_counts_what_was_paid_before_it_was_set() {
         }
     }
 }
-
-/// Z1823.
-#[tokio::test]
-async fn a_small_withdrawal_is_taken_with_no_quorum_and_signed_only_for_an_open_account() {
-    let shop = Shop::funded_on(crate::gateway::Committee::with_reserve(500), 10_000).await;
-    shop.treasury_once("signing").await;
-    shop.hold_all_reads(true);
-    let recipient = key(8).address();
-    let terms = json!({"recipient": recipient, "amount": "499"});
-    let asking = shop.insist("/v1/payouts", "w", terms);
-    let path = path_of(&asking.await);
-    shop.hold_all_reads(false);
-    shop.says_once(&path, "too little to open").await;
-    assert!(shop.sent().is_empty());
-
-    let opening = lantern_protocol::Transfer {
-        recipient,
-        ..shop.transfer(crate::shop::NO_REFERENCE, 500)
-    };
-    shop.committee.certify(opening, now());
-    shop.once(&path, "status", "confirmed").await;
-}
