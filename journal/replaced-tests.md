@@ -1636,4 +1636,28 @@ No file in `scenarios/` changed, and no seed but those of seals.
 ## Counting an archive's transfers
 
 `exported`, in `cli/tests/validator/indexing.rs`, dialled once for each page. It failed once on a busy machine, with no word of why. The validator was voting, and by reading it refuses no export then, so we infer a timeout or a hang-up.
-It now dials again if there is no answer. Any refusal still fails, and the counts are judged as before. Nobody else has judged this change.
+It now dials again if there is no answer. Any refusal still fails, and the counts are judged as before. The next section judges this change.
+
+## Every test file that lost lines from `619b9194` to `aade21d3`
+
+A model that wrote none of these changes read every hunk that removes a line, in all 92 such files of the test folders and `check/`. It ran nothing. The verdicts are model-labelled.
+
+| File or change | Verdict |
+|---|---|
+| `exported`, in `validator/indexing.rs` | **Weaker.** A fault test failed for no known cause, and its helper now tries each page for 90 s. A validator that hangs up on most exports would pass. To restore it, undo `7540e05e`, and print which step failed and why. If that proves to be the dial, wait for the connection alone, and demand the answer on it. |
+| `sim/tests/traps/seals.rs` | Mostly gone with its code, and `overhear` moved to `listener.rs`. But it is **weaker on two things that ship.** Nothing checks that an offer of a seal gets no signature (Z472), though its handler is empty. And a seal that a quorum has signed still settles, is logged, passed on and replayed, and shows as a gap in a feed, but only its verification is still tested. No network ran the gate, so none should exist. To restore both, keep `a_liar_erases_no_receipt_under_the_rules_that_ship`, and deliver a seal that the test signs: a peer must settle it, report the gap, and have it after a restart. |
+| `sim/tests/stocks/siege.rs` | Gone with the gate, which every scene had switched on. **A little weaker** in that two controls left it wide open, and so came close to the rules that ship. One demanded that 21 MiB of news, which few hold, reach all within 120 s, in four kinds of outage. `recovery`, with the default conditions, would restore that. The other was an expected failure, as L2's still are. |
+| `stocks/main.rs`, `traps/over_budget.rs` | As strict on what ships. Every run without the gate keeps its sizes and assertions. The liar's feed passed only with the gate, and is now an expected failure of L2. |
+| `sim/tests/seeds.rs`, `model/tests/checkpoints.rs` | Gone with their code. Hoarders, and reboots beside full disks, keep their own sweeps. |
+| `validator-rules/tests/layers.rs` | As strict. One module went and two came, and none changed its layer. |
+| `cli/tests/container.rs` | Gone with the image. Other tests cover the founding commands, the package's programs and a first start in incarnation 0. |
+| The merchant's `gateway.rs` | As strict. Fillers skip the mock's assertion against equivocation, but a settled slot is never overwritten, and each test still ends by checking that no slot was signed twice. |
+| `anchor/operating.rs` | Moved to `make_real`, and stricter by one more local address. |
+| `gateway/scripted.rs` | As strict. The defaults are the same but for the clock, and the test of a slow clock sets its own. |
+| `traps/takeovers.rs` | Stricter. The liar hides more, and a rebooted reporter is asked directly. |
+| `traps/doubts.rs` | Stricter on safety, and **weaker on liveness,** as was found of `e7272d42`. With no anchors, twelve of thirteen no longer come back without the last. Restoring that would restore V1b. The rest only moved. |
+| The SDK's `fake.rs`, `validator/faults.rs` | Moved, to `Fake::page` and `preload.rs`. |
+| The other files | Nothing is weaker, beyond what the sections above say. |
+| The replaced scripts of Z1832 and Z1844 | **Not judged.** This model found neither version of either, and their pages do not say what was changed. Z1832's test demands no refund and then `overlooked`, but on a mock gateway. Z2019's script, with `CONTROL=1`, plays that outage on real processes, outside CI. Z1844 has no test. |
+
+It did not read most hunks that only add lines, test files that are new since `619b9194`, unit tests inside source files, the planted bugs, or the simulator's and the lab's own code.
