@@ -1,6 +1,6 @@
 # I13: One liar stops `lantern audit`, and an indexer's repair
 
-> 2027-01-02, `1fad841`. **Fixed.**
+> 2027-01-02, `1fad841`. **Partly fixed.**
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K4: A wallet that lost its folder, and a hostile gateway, freeze an honest account
 
-> 2027-01-02, `835f58a`. **Fixed** on a network that can thaw: see [the last section](#closed-by-thawing).
+> 2027-01-02, `835f58a`. **Partly fixed,** on a network that can thaw: see [the last section](#closed-by-thawing).
 
 ## How it showed
 In outside testing, a gateway sat on a payment. The wallet lost its folder, was restored, and paid something else. The gateway showed each transfer to half of the validators, and the account froze.

@@ -1,6 +1,6 @@
 # K9: Frozen accounts fill the disks, and nobody votes again
 
-> 2027-01-02, `848d9f4`. **No fix is possible.**
+> 2027-01-02, `848d9f4`. **Open.** This page argues that no fix is possible, but that has not been accepted as a proof of a limit.
 
 ## How it showed
 

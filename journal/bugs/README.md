@@ -9,7 +9,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 
 | Id | Rank | What happened | Status |
 |---|---|---|---|
-| [V1](V1-old-disk.md) | 1 | An old disk that nobody declared votes again | Fixed with anchors; a stated limit without |
+| [V1](V1-old-disk.md) | 1 | An old disk that nobody declared votes again | Fixed with anchors |
 | [V2](V2-slow-clock.md) | 1 | A recovery on a slow clock lets money be spent twice | Fixed |
 | [N3](N3-fast-clock-remedy.md) | 1 | The runbook's remedy for a fast clock lets money be spent twice | Fixed |
 | [V3](V3-watermark.md) | 1 | After a power cut, damage drops synced votes in silence | Fixed |
@@ -40,7 +40,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [J3](J3-abandoning-delays-reads.md) | 2 | Abandoning transfers faster than they are finished delays reads without bound | Partly fixed |
 | [J4](J4-cramped-seeds.md) | 2 | With tiny budgets, or links only through relays, some seeds never settle | Partly fixed |
 | [L6](L6-run-logged-by-its-square.md) | 3 | A run that is delivered one receipt at a time is logged by its square | Fixed |
-| [K9](K9-frozen-accounts-fill-disks.md) | 3 | Frozen accounts fill the disks, and nobody votes again | No fix is possible |
+| [K9](K9-frozen-accounts-fill-disks.md) | 3 | Frozen accounts fill the disks, and nobody votes again | Open |
 | [J5](J5-default-budget.md) | 3 | Liars' own wasted turns outlast the default disk budget | Fixed |
 | [J6](J6-tiny-tls-records.md) | 3 | Peers' TLS work is charged to nobody | Fixed |
 | [K12](K12-burst-over-budget.md) | 3 | A store went 31% over its budget | Partly fixed |
@@ -83,7 +83,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [C17](C17-frozen-or-spinning.md) | 2 | The TypeScript SDK can be frozen, or spin | Fixed |
 | [C18](C18-long-certificates.md) | 2 | A gateway exhausts a payout's memory | Fixed |
 | [C19](C19-another-keys-outbox.md) | 2 | A new key inherits the old key's outbox | Fixed |
-| [K4](K4-a-restore-signs-a-rival.md) | 3 | A wallet that lost its folder, and a hostile gateway, freeze an honest account | Fixed, where accounts can thaw |
+| [K4](K4-a-restore-signs-a-rival.md) | 3 | A wallet that lost its folder, and a hostile gateway, freeze an honest account | Partly fixed |
 | [J13](J13-links-read-differently.md) | 3 | Rust and TypeScript read some links differently | Fixed |
 | [M1](M1-lost-send-log-on-sqlite.md) | 1 | On SQLite, a lost or renamed send log goes unnoticed | Fixed |
 | [M2](M2-restores-that-wait-for-nobody.md) | 1 | Two kinds of PostgreSQL restore wait for nobody | Fixed |
@@ -120,7 +120,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [I12](I12-complete-on-an-undecided-read.md) | 2 | A lying indexer hides a payment, and `history` says complete | Fixed |
 | [I11](I11-cursor-after-a-clock-error.md) | 2 | After a clock error and a restore, a cursor misses payments | Fixed |
 | [I10](I10-statement-breaks-off.md) | 2 | Behind a default nginx, a statement that breaks off looks whole | Fixed |
-| [I13](I13-a-checkpoint-nobody-holds.md) | 2 | One liar stops `lantern audit`, and an indexer's repair | Fixed |
+| [I13](I13-a-checkpoint-nobody-holds.md) | 2 | One liar stops `lantern audit`, and an indexer's repair | Partly fixed |
 | [I14](I14-no-alert-when-cut-off.md) | 3 | No alert fires while an indexer is cut off | Fixed |
 | [I15](I15-export-dropped-and-status-aborts.md) | 3 | An export is dropped if the archive recovers, and `status` aborts without certificates | Fixed |
 | [J16](J16-simulator-missed-the-faults.md) | 2 | The simulator left out the faults behind the worst bugs | Fixed |
@@ -185,7 +185,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z65](Z65-a-mutation-under-way.md) |  | A slow mutation on ClickHouse hides transfers from a statement | Fixed |
 | [Z66](Z66-clocks-at-the-edge.md) |  | A validator whose clock is almost Δ slow does not come back from a reboot | Fixed with anchors; a stated limit without |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
-| [Z71](Z71-a-flood-from-many-addresses.md) |  | A flood from very many addresses starves honest payments | No fix is possible |
+| [Z71](Z71-a-flood-from-many-addresses.md) |  | A flood from very many addresses starves honest payments | Open |
 | [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Open |
 | [Z73](Z73-an-indexer-follows-a-copy.md) |  | An indexer took a copy's feed for the whole disk's | Fixed |
 | [Z74](Z74-late-receipts-slow-a-gateway.md) |  | A liar and a sender could make a gateway hold back everyone's batches | Fixed |
@@ -250,7 +250,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z167](Z167-two-more-ways-to-revive-a-payout.md) |  | Resolving, or a look that had to wait, shows a cancelled payout as pending | Fixed |
 | [Z168](Z168-a-restore-forgets-what-was-counted-twice.md) |  | A restore forgets what was counted twice, and expires an invoice that was paid in time | Fixed |
 | [Z169](Z169-a-hidden-witness.md) |  | A witness that was hidden for one run vouches for an old disk | Fixed |
-| [Z170](Z170-an-old-payment-hides-a-missing-one.md) |  | A payment from before the shop opened can hide a missing one | Fixed |
+| [Z170](Z170-an-old-payment-hides-a-missing-one.md) |  | A payment from before the shop opened can hide a missing one | Partly fixed |
 | [Z171](Z171-a-write-off-is-no-loss.md) |  | After writing off a transfer that no log remembers, the service denies what it forgot | Fixed |
 | [Z173](Z173-a-copys-feed-between-doubters.md) |  | A copy's feed passed for the whole disk's, between two validators in doubt | Fixed |
 | [Z174](Z174-the-last-to-report.md) |  | After a reboot of all, two old disks spent twice with every honest voter in reach | Fixed |
@@ -334,7 +334,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z463](Z463-a-split-roll-call.md) |  | After half a takeover, a validator neither votes nor recovers | Fixed |
 | [Z464](Z464-a-survey-before-the-roster.md) |  | A treasury that knows of no roster surveys the wrong lane | Fixed, with no test |
 | [Z640](Z640-full-validators-dropped-roll-calls.md) |  | Validators that held too many votes dropped each other's roll calls | Fixed |
-| [Z660](Z660-a-disk-image-brings-back-a-nonce.md) |  | A disk image brought back a holder's nonce | Fixed |
+| [Z660](Z660-a-disk-image-brings-back-a-nonce.md) |  | A disk image brought back a holder's nonce | Partly fixed |
 | [Z661](Z661-one-person-with-two-shares.md) |  | One person could be given the shares of two seats | Fixed |
 | [Z662](Z662-a-till-dropped-its-receipt.md) |  | A till said Paid, and dropped the only receipt | Fixed |
 | [Z663](Z663-signing-offline-raced-a-payment.md) |  | `signOffline` could sign an order that had just been paid | Fixed |

@@ -1,6 +1,6 @@
 # V1: An old disk that nobody declared votes again
 
-> 2027-01-02, `c5ff2a6`. **Fixed with anchors; a stated limit without.**
+> 2027-01-02, `c5ff2a6`. **Fixed with anchors.** What is left without them is open, as [V1a](V1a-a-witness-vouches-for-an-old-disk.md).
 
 **Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** Two old disks no longer vouch for each other, however long the other voter takes: a doubt ends by a count, and not by a wait. That survives `n − 2f − 1 − m` old disks. Only an anchor catches more, or a snapshot of memory. `two_old_disks_never_vouch_for_each_other` is a plain test, and `a_disk_that_goes_back_with_its_witness_gives_no_second_vote` is one with anchors. The rest of this page is from before.
 

@@ -1,6 +1,6 @@
 # Z170: A payment from before the shop opened can hide a missing one
 
-> 2027-01-03, `3287250`. **Fixed,** on 2027-01-08: see [the last section](#how-it-was-closed).
+> 2027-01-03, `3287250`. **Partly fixed,** on 2027-01-08: see [the last section](#how-it-was-closed).
 
 ## How it showed
 A shop opened with 50.00. An invoice was paid in time, and no feed had its receipt. Only then did a feed show the old payment of 50.00. The invoice expired, and was not held.

@@ -1,6 +1,6 @@
 # Z660: A disk image brought back a holder's nonce
 
-> 2027-01-08, `031a41dc`. **Fixed.**
+> 2027-01-08, `031a41dc`. **Partly fixed.**
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Z71: A flood from very many addresses starves honest payments
 
-> 2027-01-02, `41281c3`. **No fix is possible.** It was narrowed on 2027-01-08.
+> 2027-01-02, `41281c3`. **Open.** It was narrowed on 2027-01-08. This page argues that no fix is possible, but that has not been accepted as a proof of a limit.
 
 ## How it showed
 
