@@ -161,3 +161,29 @@ impl Safety {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::fixture::*;
+
+    /// Bug Z603. Peers' clocks must confirm a fence, so only clocks that were fast together lead here.
+    #[test]
+    fn a_fence_that_fell_hides_no_successor_even_after_a_crash() {
+        let mut node = Node::wiped();
+        let now = node.now.wall;
+        for clock in [now + Duration(3_600_000), now] {
+            node.safety.take_fence(clock);
+            node.safety.log_own_fence();
+        }
+        node.sync();
+        let mut node = node.crash();
+        node.safety.wal.anchor();
+        let (me, from) = (node.safety.me, node.safety.successors_from().unwrap());
+
+        let mut peer = Node::voting().safety;
+        peer.log_asked(me, now + SKEW);
+        assert_eq!(peer.check_no_successor(me, from), Ok(()));
+        peer.log_asked(me, now + SKEW + Duration(60_000));
+        assert_eq!(peer.check_no_successor(me, from), Err(RequestError::Fenced));
+    }
+}
