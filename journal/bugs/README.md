@@ -836,4 +836,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2019](Z2019-refund-late-still-returns-money-that-was.md) | 3 | `refund_late` still returns money that was paid in time, if the shop cancels the overdue invoice | Open |
 | [Z2020](Z2020-more-expired-links-are-paid-with-no.md) | 3 | More expired links are paid, with no reference | Open |
 | [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Open |
-| [Z2022](Z2022-a-returned-withdrawal-that-was-refunded-is.md) | 2 | A returned withdrawal that was refunded is credited to its customer too | Open |
+| [Z2022](Z2022-a-returned-withdrawal-that-was-refunded-is.md) | 2 | A returned withdrawal that was refunded is credited to its customer too | Fixed |

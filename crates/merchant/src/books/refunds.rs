@@ -152,16 +152,24 @@ impl Write<'_> {
         }
 
         let senders = Vec::from_iter(suspects.iter().map(|it| it.sender));
-        let sent = sql::find::<Payout>(&mut self.db, "kind = 'discovered' AND recipient", &senders)
-            .await?;
-        let mut sums = HashMap::<_, u128>::new();
-        for payout in &sent {
-            *sums
-                .entry(slot_returned_by(payout, treasury.id))
-                .or_default() += u128::from(payout.amount);
-        }
-        suspects.retain(|it| sums.get(&Some(it.slot())) >= Some(&it.amount.into()));
+        let sums = self.forgotten_refunds_to(&senders).await?;
+        suspects.retain(|it| sums.get(&it.slot()) >= Some(&it.amount.into()));
         Ok((HashSet::new(), suspects))
+    }
+
+    /// What has gone back to `payers` by refunds whose requests a restore has lost, for each payment's slot.
+    pub(super) async fn forgotten_refunds_to(
+        &mut self,
+        payers: &[Address],
+    ) -> Result<HashMap<Slot, u128>, Error> {
+        let column = "kind = 'discovered' AND recipient";
+        let mut sums = HashMap::new();
+        for payout in sql::find::<Payout>(&mut self.db, column, payers).await? {
+            if let Some(slot) = slot_returned_by(&payout, self.totals.id) {
+                *sums.entry(slot).or_default() += u128::from(payout.amount);
+            }
+        }
+        Ok(sums)
     }
 }
 

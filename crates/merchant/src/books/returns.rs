@@ -11,7 +11,10 @@ use crate::{
     records::{Kind, Payment},
 };
 use lantern_protocol::{Address, Digest, Reference, Slot, Transfer};
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 /// Where in a refund's id the sequence number is. The prefix of all ids is before it, and a hash of the key after it.
 const SEQUENCE: Range<usize> = 4..11;
@@ -45,20 +48,29 @@ fn unmasked(reference: Reference, payer: Address) -> Option<u64> {
     Some(u64::from_le_bytes(sequence))
 }
 
+/// The customers of withdrawals, by their sequence numbers and recipients.
+type Customers = BTreeMap<(u64, Address), String>;
+
+fn whose(payout: &Payout) -> Option<((u64, Address), String)> {
+    Some((
+        (payout.sequence?, payout.recipient),
+        payout.customer.clone()?,
+    ))
+}
+
+/// The confirmed withdrawals of which only `changes` tell the books whose they were.
+pub(super) fn newly_claimed(changes: &[Change]) -> Customers {
+    let is_news = |it: &&Change| {
+        it.latest.confirmed_at.is_some() && it.stored.as_ref().and_then(whose).is_none()
+    };
+    let news = changes.iter().filter(is_news);
+    news.filter_map(|it| whose(&it.latest)).collect()
+}
+
 impl Write<'_> {
-    /// Credits what came back before `changes` told the books whose withdrawals those were, unless it has been refunded.
+    /// Credits what came back of withdrawals before the books knew whom they `paid`, unless any of it has been refunded.
     /// A mark lets a restore do just the same.
-    pub(super) async fn claim_returns(&mut self, changes: &[Change]) -> Result<(), Error> {
-        let whose = |it: &Payout| Some(((it.sequence?, it.recipient), it.customer.clone()?));
-        let is_news = |it: &&Change| {
-            it.latest.confirmed_at.is_some() && it.stored.as_ref().and_then(whose).is_none()
-        };
-        let paid = BTreeMap::from_iter(
-            changes
-                .iter()
-                .filter(is_news)
-                .filter_map(|it| whose(&it.latest)),
-        );
+    pub(super) async fn claim_returns(&mut self, paid: &Customers) -> Result<(), Error> {
         let shops = Vec::from_iter(paid.keys().map(|&(_, shop)| shop));
         let found = sql::find::<Payment>(
             &mut self.db,
@@ -66,6 +78,8 @@ impl Write<'_> {
             &shops,
         )
         .await?;
+        let senders = Vec::from_iter(BTreeSet::from_iter(found.iter().map(|it| it.sender)));
+        let refunded = self.forgotten_refunds_to(&senders).await?;
         for mut payment in
             BTreeMap::from_iter(found.into_iter().map(|it| (it.number, it))).into_values()
         {
@@ -74,7 +88,9 @@ impl Write<'_> {
                 continue;
             };
             let mark = format!("returned {}", payment.id);
-            let is_due = self.is_logged && payment.refundable() == payment.amount;
+            let is_due = self.is_logged
+                && payment.refundable() == payment.amount
+                && !refunded.contains_key(&payment.slot());
             if is_due || note::<u128>(&mut self.db, &mark).await? > 0 {
                 payment.customer = Some(customer.clone());
                 self.tell(Kind::DepositReceived, &payment);
@@ -95,13 +111,16 @@ impl Write<'_> {
         let refunds = Vec::from_iter(refunds);
         let sequences = Vec::from_iter(refunds.iter().map(|&(_, sequence)| sequence));
         let found = sql::find_numbered::<Payout>(&mut self.db, "sequence", &sequences).await?;
-        let paid = found
-            .into_iter()
-            .filter_map(|payout| Some(((payout.sequence?, payout.recipient), payout.customer?)));
-        let paid = BTreeMap::from_iter(paid);
+        let paid = Customers::from_iter(found.iter().filter_map(whose));
+
+        // A discovered payout is dated by its receipt. What came back of it was unmatched until its request was repeated.
+        let discovered = found.iter().filter(|it| it.made_at == Some(it.created_at));
+        let shops = Vec::from_iter(discovered.map(|it| it.recipient));
+        let refunded = self.forgotten_refunds_to(&shops).await?;
         let customer_of = |(transfer, sequence): (&Transfer, u64)| {
             let customer = paid.get(&(sequence, transfer.sender))?;
-            Some((Payment::id_of(transfer.slot()), customer.clone()))
+            let slot = Some(transfer.slot()).filter(|it| !refunded.contains_key(it))?;
+            Some((Payment::id_of(slot), customer.clone()))
         };
         Ok(refunds.into_iter().filter_map(customer_of).collect())
     }

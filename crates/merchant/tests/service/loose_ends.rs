@@ -53,6 +53,56 @@ async fn a_withdrawal_that_came_back_before_its_request_was_repeated_is_its_cust
     assert_eq!(deposits(&shop).await, 1);
 }
 
+/// Z2022. The books have forgotten two withdrawals that came back, and that the first was then refunded.
+#[tokio::test]
+async fn a_withdrawal_that_came_back_and_was_refunded_is_not_credited_too() {
+    for is_feed_first in [true, false] {
+        let mut shop = Shop::funded(1_000).await;
+        let backup = shop.back_up().await;
+        let (sender, recipient) = (shop.config.account, key(9).address());
+        let withdraw = async |shop: &Shop| {
+            for name in ["alice", "bob"] {
+                let request = json!({"recipient": recipient, "amount": "300", "customer": name});
+                let path = path_of(&shop.insist("/v1/payouts", name, request).await);
+                shop.once(&path, "status", "confirmed").await;
+            }
+        };
+        withdraw(&shop).await;
+        shop.go_back_to(backup).await;
+        shop.lose_outbox();
+        let returns = [0, 1].map(|sequence| {
+            let reference = refund_id("r", Slot { sender, sequence }).to_string();
+            shop.committee
+                .certify(shop.transfer(&reference, 300), now())
+        });
+        let reference = refund_id("r", returns[0].transfer().slot());
+        let refund = Transfer {
+            sender,
+            sequence: 2,
+            recipient,
+            amount: 300,
+            reference,
+        };
+        shop.committee.certify(refund, now());
+        shop.start().await;
+        shop.retire_the_absent().await;
+
+        let show = async || {
+            returns.iter().for_each(|it| shop.show(it));
+            shop.once("/v1/account", "received", "1600").await;
+        };
+        if is_feed_first {
+            show().await;
+        }
+        withdraw(&shop).await;
+        show().await;
+        let path = "/v1/events?type=deposit.received";
+        let deposits = eventually(async || shop.get(path).await.as_array().cloned()).await;
+        let credited = deposits.iter().map(|it| &it["body"]["data"]["customer"]);
+        assert_eq!(Vec::from_iter(credited), ["bob"], "{is_feed_first}");
+    }
+}
+
 /// Z1927.
 #[tokio::test]
 async fn a_receipt_is_delivered_though_the_service_stops_before_it_answers() {
