@@ -743,7 +743,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1686](Z1686-a-reboot-loses-a-sale.md) | 2 | After a reboot, the service threw a sale's receipt away | Fixed |
 | [Z1687](Z1687-a-restore-reopens-a-closed-line.md) | 2 | A restore reopened a write-off's closed line | Fixed |
 | [Z1688](Z1688-a-restore-counts-a-payout-twice.md) | 2 | A restore counted a resolved payout twice | Fixed |
-| [Z1689](Z1689-a-write-off-moves-to-another-day.md) | 2 | After a restore, a write-off left its closed period | Partly fixed |
+| [Z1689](Z1689-a-write-off-moves-to-another-day.md) | 2 | After a restore, a write-off left its closed period | Fixed |
 | [Z1690](Z1690-a-restore-reorders-payments.md) | 3 | With two logs in files, a restore announces paid invoices as partial | Fixed |
 | [Z1691](Z1691-a-new-limit-forgets-the-day.md) | 3 | After an upgrade, or when `per_day` was first set, two limits passed around midnight | Fixed |
 | [Z1692](Z1692-an-upgrade-refuses-old-statements.md) | 3 | Books that lack a payment give no statement after the upgrade | Open |

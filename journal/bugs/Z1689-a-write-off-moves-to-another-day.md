@@ -1,6 +1,6 @@
 # Z1689: After a restore, a write-off left its closed period
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Partly fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester of the merchant fixes that followed `d4ce3c25`.
 
@@ -12,9 +12,8 @@
 A mark under the line's id was rejected: the id names the slots, and the second write-off also covers those that were paid since. Taking the line straight from the log was rejected too, since restored books may yet find its receipts.
 
 If the restored books find some of a line's receipts, those transfers take the line's date, and their sum leaves it, in the log too.
+If those were its first slots, a later write-off begins after them. The first fix then passed over the line, and dated the rest anew. Now a line needs only the slots that have not left it under its date.
 
 **Cost.** One more small read for each run that is confirmed.
-
-**What is left.** If they find its first slots and not the rest, a write-off no longer covers all of the line's slots, so `list_again` passes over it, and the rest is dated anew. The second test below is expected to fail on that.
 
 **Test.** `a_restore_keeps_the_sum_the_date_and_the_closing_of_a_line` and `a_write_off_stays_in_its_period_though_restored_books_find_a_part_of_it`, in [`pruned.rs`](../../crates/merchant/tests/service/pruned.rs).

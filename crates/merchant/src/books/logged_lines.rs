@@ -26,14 +26,14 @@ fn closed_as(line: &Payout, other: &Payout) -> Payout {
     }
 }
 
-/// `settled` without the slots of `line`, if it has them all.
-fn without(settled: &[Range<u64>], line: &Payout) -> Option<Vec<Range<u64>>> {
+/// `settled` without `taken`, if it has all of that.
+fn without(settled: &[Range<u64>], taken: &[Range<u64>]) -> Option<Vec<Range<u64>>> {
     let mut rest = settled.to_vec();
-    for (first, last) in slots_of(line).map(|slots| slots.into_inner()) {
-        let has_them = |it: &Range<u64>| it.start <= first && last < it.end;
+    for slots in taken {
+        let has_them = |it: &Range<u64>| it.start <= slots.start && slots.end <= it.end;
         let index = rest.iter().position(has_them)?;
         let Range { start, end } = rest[index];
-        rest.splice(index..=index, [start..first, last + 1..end]);
+        rest.splice(index..=index, [start..slots.start, slots.end..end]);
     }
     rest.retain(|slots| !slots.is_empty());
     Some(rest)
@@ -105,8 +105,28 @@ impl PayoutWrite<'_> {
         Ok(())
     }
 
-    /// Records again the noted lines whose slots are all among `settled`, and takes those out of it. `holders` are the payouts
-    /// that have some of the slots, and the account has `paid` so much in all.
+    /// The slots that `line` still stands for. The first in each lane may have left it, with their sums and under its date.
+    async fn slots_left_in(&mut self, line: &Payout) -> Result<Vec<Range<u64>>, Error> {
+        let mut left = Vec::new();
+        for (first, last) in slots_of(line).map(|slots| slots.into_inner()) {
+            let holders = self.by_slot(first..last + 1).await?;
+            let has_its_date = |it: &Payout| {
+                it.confirmed_at.is_some()
+                    && [line.confirmed_at, it.written_off_at].contains(&it.confirmed_at)
+            };
+            let has_left =
+                |slot| self.accounts_for(slot) && holders.get(&slot).is_some_and(has_its_date);
+            left.extend(
+                (first..=last)
+                    .find(|&slot| !has_left(slot))
+                    .map(|start| start..last + 1),
+            );
+        }
+        Ok(left)
+    }
+
+    /// Records again the noted lines whose remaining slots are all among `settled`, and takes those out of it. `holders` are the
+    /// payouts that have some of the slots, and the account has `paid` so much in all.
     pub(super) async fn list_again(
         &mut self,
         settled: &mut Vec<Range<u64>>,
@@ -119,7 +139,9 @@ impl PayoutWrite<'_> {
             let is_outdated = (holders.iter())
                 .any(|(&slot, it)| it.confirmed_at > line.confirmed_at && stands_for(&line, slot));
             let fits = self.treasury.spent + u128::from(line.amount) <= paid;
-            if let Some(rest) = without(settled, &line).filter(|_| fits && !is_outdated) {
+            let left = self.slots_left_in(&line).await?;
+            let is_due = fits && !is_outdated && !left.is_empty();
+            if let Some(rest) = without(settled, &left).filter(|_| is_due) {
                 *settled = rest;
                 line.position = u64::MAX;
                 self.save(None, line.clone());

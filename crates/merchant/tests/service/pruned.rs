@@ -591,9 +591,8 @@ async fn a_restore_keeps_the_sum_the_date_and_the_closing_of_a_line() {
     }
 }
 
-/// This much of Z1689 is open. The service has a receipt for only the first of two transfers, once that is all that the ledger shows.
+/// Z1689. The service has a receipt for only the first of two transfers, once that is all that the ledger shows.
 #[tokio::test]
-#[should_panic(expected = "the rest of the line left its period")]
 async fn a_write_off_stays_in_its_period_though_restored_books_find_a_part_of_it() {
     let mut shop = Shop::funded(1_000).await;
     let backup = shop.back_up().await;
