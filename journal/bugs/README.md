@@ -806,7 +806,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1930](Z1930-the-checkout-offered-kept-money.md) | 3 | After "Keep the money", the checkout page still sent the payer for a refund | Fixed |
 | [Z1931](Z1931-one-lost-receipt-held-up-the-older-ones.md) | 3 | One payout's lost receipt kept older ones from being fetched | Fixed |
 | [Z1932](Z1932-a-restore-took-second-receipts-last.md) | 3 | A restore took second receipts last, and told of other events | Fixed |
-| [Z1933](Z1933-lost-dust-is-never-delivered.md) | 3 | Dust that the ledger has lost fails `/health` for good | Open |
+| [Z1933](Z1933-lost-dust-is-never-delivered.md) | 3 | Dust that the ledger has lost fails `/health` for good | Partly fixed |
 | [Z1950](Z1950-a-first-read-sends-a-signed-payment.md) | 2 | a wallet's first read sent a payment that another process had only signed | Fixed |
 | [Z1960](Z1960-requests-shut-the-gate.md) | 2 | Ten messages from one liar shrank every gate, and honest payments stalled | Fixed |
 | [Z1961](Z1961-a-long-run-never-settles.md) | 2 | A shrunken gate never took a valid receipt of a long run | Fixed |

@@ -24,7 +24,7 @@ impl Merchant {
     }
 
     async fn deliver_again(&self, receipt: Result<Receipt, Error>) {
-        // Dust has none.
+        // Older dust has none.
         if let Ok(receipt) = receipt
             && let Err(error) = self.client.deliver(&receipt).await
         {
@@ -55,6 +55,7 @@ async fn payments(merchant: &Merchant) -> Result<(), Error> {
         newest: true,
         ..Filter::default()
     };
+    let mut dust = books.dust_receipts().await?;
     while books.last_progress().await?.exceeds_ledger {
         let page: Vec<Payment> = books.list(&filter).await?;
         let Some(oldest) = page.last() else {
@@ -62,7 +63,11 @@ async fn payments(merchant: &Merchant) -> Result<(), Error> {
         };
         filter.after = Some(oldest.number.to_string());
         for payment in page.iter().rev() {
-            merchant.deliver_again(books.receipt(payment).await).await;
+            let receipt = match dust.remove(&payment.slot()) {
+                Some(receipt) => Ok(receipt),
+                None => books.receipt(payment).await,
+            };
+            merchant.deliver_again(receipt).await;
         }
     }
     Ok(())

@@ -110,15 +110,34 @@ async fn it_delivers_what_the_ledger_has_lost_and_is_not_healthy_until_that_has_
     }
 }
 
-/// Z1933 is open. Payments are delivered in order.
+/// Z1933.
+#[tokio::test]
+async fn it_delivers_dust_that_the_ledger_has_lost() {
+    lose_dust(false).await;
+}
+
+/// This much of Z1933 is open.
 #[tokio::test]
 #[should_panic(expected = "dust that the ledger lost is never delivered")]
-async fn it_delivers_dust_that_the_ledger_has_lost() {
+async fn it_delivers_dust_that_the_ledger_and_the_database_have_both_lost() {
+    lose_dust(true).await;
+}
+
+/// Payments are delivered in order.
+async fn lose_dust(is_restored: bool) {
     let mut shop = Shop::funded(1_000).await;
     shop.config.dust_below = Some(10);
     shop.restart().await;
+    let backup = shop.back_up().await;
     let lost = [5, 500].map(|amount| *shop.pay(NO_REFERENCE, amount).transfer());
     shop.once("/v1/account", "received", "1505").await;
+    if is_restored {
+        // A list waits until its payments are in the send log.
+        eventually(async || shop.get("/v1/payments").await.get(2).map(drop)).await;
+        shop.go_back_to(backup).await;
+        shop.start().await;
+        shop.once("/v1/account", "received", "1505").await;
+    }
     shop.committee
         .ledger
         .send_modify(|ledger| ledger.retain(|_, it| !lost.contains(it)));
