@@ -785,7 +785,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1829](Z1829-a-joined-folder-is-refused.md) | 2 | Python and the merchant service refused the folder that `lantern join` makes | Fixed |
 | [Z1830](Z1830-a-skipped-lane-leaves-money.md) | 2 | an opening that skipped a lane left a given-up transfer payable | Fixed, but for Z2018 |
 | [Z1831](Z1831-thaw-says-that-it-signed-twice.md) | 3 | `thaw --lost-device` called a poor account frozen | Fixed |
-| [Z1832](Z1832-paid-in-time-and-refunded-as-late.md) | 2 | A payment that was in time was refunded as late | Fixed, but for Z2019 |
+| [Z1832](Z1832-paid-in-time-and-refunded-as-late.md) | 2 | A payment that was in time was refunded as late | Fixed |
 | [Z1840](Z1840-a-returned-shard-doubles-payments.md) | 2 | When a shard's volume comes back, statements list its payments twice | Fixed |
 | [Z1841](Z1841-a-returned-shard-ends-the-indexer.md) | 3 | When the first shard's volume comes back, the only indexer exits | Fixed |
 | [Z1842](Z1842-two-shards-swap-numbers.md) | 3 | Two emptied shards swap numbers, and once one is restored the indexer does not start | Fixed |
@@ -833,7 +833,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2016](Z2016-after-a-restore-the-second-run-of.md) | 2 | After a restore, the second run of the same job pays a beaten id again | Open |
 | [Z2017](Z2017-lantern-sign-still-pays-an-order-twice.md) | 2 | `lantern sign` still pays an order twice, if the folder has receipts for 16 older unshown slots | Open |
 | [Z2018](Z2018-a-given-up-transfer-is-still-paid.md) | 3 | A given-up transfer is still paid, if the skipped lane's opening was signed and lost | Open |
-| [Z2019](Z2019-refund-late-still-returns-money-that-was.md) | 3 | `refund_late` still returns money that was paid in time, if the shop cancels the overdue invoice | Open |
+| [Z2019](Z2019-refund-late-still-returns-money-that-was.md) | 3 | `refund_late` still returns money that was paid in time, if the shop cancels the overdue invoice | Fixed |
 | [Z2020](Z2020-more-expired-links-are-paid-with-no.md) | 3 | More expired links are paid, with no reference | Open |
 | [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Open |
 | [Z2022](Z2022-a-returned-withdrawal-that-was-refunded-is.md) | 2 | A returned withdrawal that was refunded is credited to its customer too | Fixed |

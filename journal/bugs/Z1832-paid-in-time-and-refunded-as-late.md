@@ -1,6 +1,6 @@
 # Z1832: A payment that was in time was refunded as late
 
-> 2027-01-09, `8c27150a`. Rank 2. **Fixed, but for Z2019.**
+> 2027-01-09, `8c27150a`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester of `d4ce3c25`, in three storms and with no script. A tester of `8c27150a` then wrote one.
 

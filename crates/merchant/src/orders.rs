@@ -5,6 +5,7 @@ use crate::{
     answers::{Answered, patiently},
     books::{Order, PAGE, RefundOrder, Resuming},
     caller::Caller,
+    reconcile::check_cancellation,
     records::Payment,
 };
 use futures_util::future::join_all;
@@ -28,7 +29,16 @@ impl Merchant {
 
     pub(crate) async fn cancel_invoice(&self, caller: &Caller, id: &str) -> Result<Invoice, Error> {
         caller.needs(&[Scope::Invoices])?;
-        self.books.cancel_invoice(self.invoice(id).await?.id).await
+        let invoice = self
+            .books
+            .cancel_invoice(self.invoice(id).await?.id)
+            .await?;
+        if let Err(error) = check_cancellation(self, invoice.id).await {
+            tracing::warn!(
+                "cannot tell whether invoice {id} was paid before it was cancelled: {error}"
+            );
+        }
+        Ok(invoice)
     }
 
     /// Opens a withdrawal or a sweep, or gives the one that its id already has.

@@ -216,14 +216,15 @@ impl<'a> Proof<'a> {
         sum(found.copied()).min(self.findable())
     }
 
-    /// Draws the conclusions.
-    pub async fn end(mut self) -> Result<Comparison, Error> {
+    /// Draws the conclusions: for overdue invoices, and for any other if it `judges_any`.
+    pub async fn end(mut self, judges_any: bool) -> Result<Comparison, Error> {
         let is_flagged = self.reckoning.balance.counters.undecided;
-        let undecided =
-            match is_flagged && self.merchant.books.has_overdue_invoice(self.began).await? {
-                true => undecided::references(self.merchant).await?,
-                false => Default::default(),
-            };
+        let undecided = match is_flagged
+            && (judges_any || self.merchant.books.has_overdue_invoice(self.began).await?)
+        {
+            true => undecided::references(self.merchant).await?,
+            false => Default::default(),
+        };
 
         let lack = self.lack();
         let needs_marks = self.unshown_opening() > 0 || lack.at_least > 0;

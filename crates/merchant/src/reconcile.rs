@@ -7,11 +7,12 @@
 
 use crate::{Error, Merchant, feed, history, proof::Proof, records::Totals};
 use futures_util::future::join;
+use lantern_protocol::Reference;
 use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The pause between quorum reads. An overdue invoice expires only after one, so this is about how
@@ -21,6 +22,8 @@ const INTERVAL: Duration = Duration::from_secs(2);
 const FEED_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a search may bring none of it before the money is called missing.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long the answer to a cancellation waits for a read.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many times over a wait may be extended by progress. Dust must not extend it for ever.
 const EXTENSIONS: u32 = 30;
 /// How often a wait looks for new payments. Each look that finds some asks every validator about them.
@@ -73,6 +76,33 @@ async fn counted_twice(merchant: &Merchant, totals: &Totals) -> Result<(u128, u1
     Ok(proof.counted_twice())
 }
 
+/// Makes the read that can show a cancelled `invoice` to have been unpaid, if that is wanted. Whatever is paid once this has
+/// succeeded is late for certain.
+pub async fn check_cancellation(merchant: &Merchant, invoice: Reference) -> Result<(), Error> {
+    if !merchant.books.is_cancelled_unproved(invoice).await? {
+        return Ok(());
+    }
+    let compare = async {
+        let mut proof = Proof::begin(merchant).await?;
+        is_brought(&mut proof, FEED_TIMEOUT).await?;
+        proof.end(true).await
+    };
+    // In an outage, only the first cancellations wait.
+    let asked = merchant
+        .unanswered_since
+        .borrow()
+        .unwrap_or_else(Instant::now);
+    match timeout_at(asked + CANCELLATION_TIMEOUT, compare).await {
+        Ok(comparison) => {
+            merchant
+                .books
+                .judge_cancellation(invoice, &comparison?)
+                .await
+        }
+        Err(_) => Ok(()),
+    }
+}
+
 /// Reconciles every few seconds.
 pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
     let books = &merchant.books;
@@ -93,7 +123,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
             is_brought(&mut proof, SEARCH_TIMEOUT).await?;
         }
 
-        let comparison = proof.end().await?;
+        let comparison = proof.end(false).await?;
         let is_noted = books.reconcile(&comparison).await?;
         if is_noted || !is_short {
             merchant.is_searching.store(false, SeqCst);

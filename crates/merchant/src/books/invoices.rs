@@ -1,7 +1,7 @@
 //! Opening and cancelling invoices. An idempotency key names one invoice, for ever.
 
 use super::{Books, Write, sql};
-use crate::{Error, Invoice, Terms};
+use crate::{Error, Invoice, Status, Terms};
 use lantern_protocol::Reference;
 use std::collections::HashMap;
 
@@ -74,10 +74,13 @@ impl Books {
     pub async fn cancel_invoice(&self, id: Reference) -> Result<Invoice, Error> {
         let mut write = self.write().await?;
         write.needs_every_log()?;
-        let invoice = sql::find(&mut write.db, "id", &[id])
+        let invoice: Invoice = sql::find(&mut write.db, "id", &[id])
             .await?
             .pop()
             .ok_or(Error::NotFound("invoice"))?;
+        if self.config.refund_late && invoice.status == Status::Open {
+            write.note_cancellation(id).await?;
+        }
         let invoice = write.expire(invoice).clone();
         write.commit().await?;
         Ok(invoice)

@@ -55,9 +55,11 @@ fn unproved_mark(invoice: &Invoice) -> String {
 }
 
 impl Books {
-    /// Whether the whole price of the expired `invoice` may have been certified by its deadline.
+    /// Whether the whole price of the expired `invoice` may have been certified by its deadline, or its cancellation.
     pub async fn may_be_paid_in_time(&self, invoice: &Invoice) -> Result<bool, Error> {
-        Ok(self.mark(&unproved_mark(invoice)).await? > 0)
+        let has_price = invoice.received >= invoice.amount.into();
+        Ok(self.mark(&unproved_mark(invoice)).await? > 0
+            || (has_price && self.is_cancelled_unproved(invoice.id).await?))
     }
 }
 

@@ -126,9 +126,9 @@ async fn a_small_late_payment_that_is_no_dust_goes_back() {
     shop.show(
         &shop
             .committee
-            .certify(shop.transfer(&id, 1_000), crate::gateway::now() + 1),
+            .certify(shop.transfer(&id, 999), crate::gateway::now() + 1),
     );
-    shop.invoice_once(&id, "refunded", "1000").await;
+    shop.invoice_once(&id, "refunded", "999").await;
 }
 
 /// Z1694.
@@ -156,4 +156,61 @@ async fn late_money_that_the_shop_has_chosen_to_keep_does_not_go_back() {
     let other = pay_late(&shop, 300, &["cancel"]).await;
     shop.invoice_once(&other, "refunded", "300").await;
     assert_eq!(shop.sent(), [300]);
+}
+
+/// Z2019. Each price was certified in time, and again after its cancellation. Invoices are seen to in order.
+#[tokio::test]
+async fn a_price_goes_back_only_if_a_read_shows_that_it_came_after_the_cancellation() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.refund_late = true;
+    shop.restart().await;
+    shop.linger().await;
+    let backup = shop.back_up().await;
+    let cancel = async |shop: &Shop, id: &str| {
+        let path = format!("/v1/invoices/{id}/cancel");
+        assert_eq!(
+            shop.insist(&path, "k", json!({})).await["status"],
+            "expired"
+        );
+    };
+
+    let connected = shop.disconnect().await;
+    let mut sales = Vec::new();
+    for (expires_in, is_seen_first) in [(1, true), (1, false), (900, false)] {
+        let id = shop.invoice(expires_in).await;
+        let (transfer, opened) = (shop.transfer(&id, 1_000), shop.created_at(&id).await);
+        let [early, late] =
+            [opened, opened + 3_600_000].map(|at| shop.committee.certify(transfer, at));
+        eventually(async || (now() > opened + 1_000).then_some(())).await;
+        if is_seen_first {
+            shop.insist("/v1/receipts", "k", json!(late)).await;
+        }
+        cancel(&shop, &id).await;
+        shop.show(&late);
+        sales.push((id, early));
+    }
+    shop.go_back_to(backup).await;
+    shop.client = connected;
+    shop.start().await;
+    shop.once("/v1/account", "received", "4000").await;
+
+    // A repeat makes the read again, if this machine was too slow for it.
+    let unpaid = shop.invoice(900).await;
+    let log = shop.send_log("a").join("entries-0000000000");
+    eventually(async || {
+        cancel(&shop, &unpaid).await;
+        let proved = format!(r#""cancelled {unpaid}":2"#);
+        std::fs::read_to_string(&log)
+            .unwrap()
+            .contains(&proved)
+            .then_some(())
+    })
+    .await;
+    shop.pay(&unpaid, 1_100);
+    shop.invoice_once(&unpaid, "refunded", "1100").await;
+    assert_eq!(shop.sent(), [1_100]);
+    for (id, early) in sales {
+        shop.insist("/v1/receipts", "k", json!(early)).await;
+        shop.invoice_once(&id, "exception", "overlooked").await;
+    }
 }
