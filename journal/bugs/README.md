@@ -793,7 +793,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1844](Z1844-the-unit-cannot-read-a-folder-vault.md) | 3 | The indexer's unit cannot read a folder vault | Fixed |
 | [Z1860](Z1860-a-standby-keeps-a-stale-fence.md) | 1 | A standby that was cut off recovers on a fence from before the validator's last votes | Fixed |
 | [Z1861](Z1861-a-fence-passes-within-a-tick.md) | 3 | A recovery never ends if each tick takes longer than Δ | Fixed |
-| [Z1875](Z1875-a-liar-dates-a-payment-late.md) | 2 | A liar has a punctual payment certified again, and the shop calls it late | Open |
+| [Z1875](Z1875-a-liar-dates-a-payment-late.md) | 2 | A liar has a punctual payment certified again, and the shop calls it late | Partly fixed |
 | [Z1890](Z1890-an-event-source-gives-up.md) | 3 | A browser's `EventSource` gives up on a feed that cannot begin yet | Fixed |
 | [Z1891](Z1891-a-crowd-with-no-turns.md) | 3 | A crowded queue stops, though senders wait and its window is free | Fixed |
 | [Z1892](Z1892-a-stale-not-yet.md) | 2 | After a stall, a gateway says `missing_predecessor` of a transfer whose predecessor is paid | Fixed |

@@ -16,6 +16,7 @@ mod books;
 mod caller;
 mod config;
 mod dates;
+mod earlier_receipts;
 mod endpoint;
 mod error;
 mod feed;

@@ -5,7 +5,7 @@
 //! bring it, a search starts at gateways and indexers, and what that does not find is reported as missing. An invoice expires
 //! only after a read that began past its deadline has been through this. `books/reconciling.rs` says which stay open even then.
 
-use crate::{Error, Merchant, feed, history, proof::Proof, records::Totals};
+use crate::{Error, Merchant, earlier_receipts, feed, history, proof::Proof, records::Totals};
 use futures_util::future::join;
 use lantern_protocol::Reference;
 use std::{
@@ -124,6 +124,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         }
 
         let comparison = proof.end(false).await?;
+        earlier_receipts::look_for(&merchant, comparison.began).await?;
         let is_noted = books.reconcile(&comparison).await?;
         if is_noted || !is_short {
             merchant.is_searching.store(false, SeqCst);

@@ -1,8 +1,12 @@
 //! A transfer that was certified twice: once before its invoice's deadline, and once after.
 
-use crate::{gateway::now, shop::Shop};
+use crate::{
+    gateway::now,
+    shop::{Shop, eventually, serve},
+};
+use axum::{Json, Router, routing::get};
 use lantern_protocol::Receipt;
-use serde_json::json;
+use serde_json::{Value, json};
 
 /// An invoice that has recorded the later receipt of its payment, and the earlier receipt.
 async fn paid_in_time_and_dated_late(shop: &Shop) -> (String, Receipt) {
@@ -80,4 +84,50 @@ async fn refund_late_leaves_a_price_that_may_have_been_paid_in_time() {
     assert_eq!(shop.sent(), [1_100]);
     shop.insist("/v1/receipts", "k", json!(early)).await;
     shop.invoice_once(&id, "exception", "overlooked").await;
+}
+
+/// The status of an invoice that was paid in time while the shop was down, and then certified again. Gateways give what a liar
+/// tells them, and any indexer has the first receipt.
+async fn status_after_a_liar(has_indexer: bool) -> Value {
+    let mut shop = Shop::open().await;
+    let connected = shop.disconnect().await;
+    let id = shop.invoice(1).await;
+    let (transfer, opened) = (shop.transfer(&id, 1000), shop.created_at(&id).await);
+    shop.stop().await;
+    let early = shop.committee.certify(transfer, opened);
+    eventually(async || (now() > opened + 1_000).then_some(())).await;
+    shop.show(&shop.committee.certify(transfer, now()));
+    if has_indexer {
+        let receipt = get(async move || Json(early));
+        let indexer = Router::new().route("/v1/accounts/{address}/receipts/{sequence}", receipt);
+        shop.config.indexers = vec![serve(indexer).await];
+    }
+    shop.client = connected;
+    shop.start().await;
+    let path = format!("/v1/invoices/{id}");
+    eventually(async || {
+        shop.get(&path)
+            .await
+            .get("status")
+            .filter(|&it| it == "paid" || it == "expired")
+            .cloned()
+    })
+    .await
+}
+
+/// Z1875.
+#[tokio::test]
+async fn an_invoice_does_not_expire_while_an_indexer_has_a_receipt_that_is_in_time() {
+    assert_eq!(status_after_a_liar(true).await, "paid");
+}
+
+/// This much of Z1875 is open.
+#[tokio::test]
+#[should_panic(expected = "a liar made it late")]
+async fn an_invoice_does_not_expire_though_a_liar_answers_first_every_time() {
+    assert_eq!(
+        status_after_a_liar(false).await,
+        "paid",
+        "a liar made it late"
+    );
 }
