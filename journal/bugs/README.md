@@ -827,8 +827,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2000](Z2000-through-a-sibling-a-receipt-that-all.md) | 3 | Through a sibling, a receipt that all have denied is called "out of reach", with `retry` | Open |
 | [Z2001](Z2001-with-refused-hold-ms-below-a-rounds.md) | 3 | With `refused_hold_ms` below a round's time, an unfunded transfer waits 30 s, and gets `pending` | Open |
 | [Z2002](Z2002-an-eventsource-gets-not-one-byte-for.md) | 3 | An `EventSource` gets not one byte, for as long as a gateway has had no quorum | Open |
-| [Z2003](Z2003-a-restarted-gateway-passes-the-rival-of.md) | 2 | A restarted gateway passes the rival of a locked transfer to its sibling, unchecked, and the account freezes | Open |
-| [Z2004](Z2004-a-later-sequence-that-arrives-first-lets.md) | 2 | A later sequence that arrives first lets a rival past a restarted gateway's check, and the account freezes | Open |
+| [Z2003](Z2003-a-restarted-gateway-passes-the-rival-of.md) | 2 | A restarted gateway passes the rival of a locked transfer to its sibling, unchecked, and the account freezes | Fixed |
+| [Z2004](Z2004-a-later-sequence-that-arrives-first-lets.md) | 2 | A later sequence that arrives first lets a rival past a restarted gateway's check, and the account freezes | Fixed |
 | [Z2015](Z2015-one-approved-withdrawal-of-less-than-the.md) | 1 | One approved withdrawal of less than the reserve stops all of an exchange's payouts | Fixed |
 | [Z2016](Z2016-after-a-restore-the-second-run-of.md) | 2 | After a restore, the second run of the same job pays a beaten id again | Open |
 | [Z2017](Z2017-lantern-sign-still-pays-an-order-twice.md) | 2 | `lantern sign` still pays an order twice, if the folder has receipts for 16 older unshown slots | Open |

@@ -375,6 +375,11 @@ impl Pool {
         self.is_rerouting_due = true;
     }
 
+    /// A sibling may have forgotten transfers that validators hold.
+    pub fn doubt_siblings(&mut self, now: Instant) {
+        self.wariness.doubt_siblings(now);
+    }
+
     /// Whatever was passed to `sibling` may have been lost, or its outcome may, so all of that is passed again.
     pub fn pass_again(&mut self, sibling: SiblingId) {
         for sender in self.senders.values_mut() {
@@ -460,7 +465,7 @@ impl Pool {
         self.withdraw_closed(context);
         // What it forgets while a quorum votes is old, and has long been finished.
         if self.let_go.take_overflow() && !context.peers.has_voters(context.now) {
-            self.wariness = Wariness::beginning(context.now);
+            self.wariness.forget(context);
         }
         self.wariness.tick(context);
         self.move_senders(context);
@@ -471,10 +476,7 @@ impl Pool {
                 .senders
                 .get_mut(&address)
                 .expect("a sender that backs off is in the pool");
-            match sender.sent {
-                Some(_) => self.schedule.set_state(sender, State::Queued),
-                None => self.schedule.requeue(context, sender),
-            }
+            self.schedule.wake(context, sender);
         }
 
         if now >= self.next_sweep {
@@ -583,15 +585,12 @@ impl Pool {
                 continue;
             }
 
-            if self.wariness.is_wary()
-                && sender.is_unchecked()
-                && (sender.is_held_back || runs.to_clear.len() < limits.lookups)
+            if let Some(slot) = self.wariness.slot_to_clear(context, sender)
+                && (sender.held_back_for.is_some() || runs.to_clear.len() < limits.lookups)
             {
-                runs.is_stalled |= std::mem::replace(&mut sender.is_held_back, true);
-                runs.to_clear.push((
-                    sender.owner.client,
-                    sender.transfers[0].signed.transfer.slot(),
-                ));
+                let before = sender.held_back_for.replace(slot.sequence);
+                runs.is_stalled |= before == sender.held_back_for;
+                runs.to_clear.push((sender.owner.client, slot));
                 let until = now + tuning::SWEEP_INTERVAL;
                 self.schedule.set_state(sender, State::BackingOff { until });
                 continue;
@@ -773,13 +772,11 @@ impl Pool {
     /// A quorum has denied the receipt for `slot`, so a sender that was held back for that may go.
     pub fn clear(&mut self, context: &mut Context, slot: Slot) {
         if let Some(sender) = self.senders.get_mut(&slot.lane())
-            && sender.is_held_back
-            && sender.is_unchecked()
-            && sender.transfers[0].sequence() == slot.sequence
+            && sender.held_back_for == Some(slot.sequence)
         {
-            (sender.is_held_back, sender.is_cleared) = (false, true);
+            (sender.held_back_for, sender.cleared_from) = (None, slot.sequence);
             if matches!(sender.state, State::BackingOff { .. }) {
-                self.schedule.requeue(context, sender);
+                self.schedule.wake(context, sender);
             }
         }
     }

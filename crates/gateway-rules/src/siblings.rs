@@ -37,7 +37,8 @@ pub type SiblingId = usize;
 pub enum SiblingMessage {
     /// The speaker's status.
     Status(SiblingStatus),
-    /// The speaker has dialled again. Outcomes may have been lost, so it wants everything passed again.
+    /// The speaker has dialled again, or its memory has overflowed. Outcomes may have been lost, so it wants everything
+    /// passed again. And it may have forgotten what it sent, so the slots that it passes next need a check.
     Reconnected,
     /// Transfers whose home is the listener. The speaker has checked their signatures.
     Pass(Vec<Passed>),

@@ -143,7 +143,10 @@ impl Submit {
             SiblingMessage::Status(status) => {
                 context.siblings.set_status(context.now, from, status)
             }
-            SiblingMessage::Reconnected => self.pool.pass_again(from),
+            SiblingMessage::Reconnected => {
+                self.pool.doubt_siblings(context.now);
+                self.pool.pass_again(from)
+            }
             SiblingMessage::Pass(all) => {
                 for passed in all {
                     let since = context.now - Duration(passed.age);

@@ -58,6 +58,10 @@ impl Pooled {
         self.tickets.iter().map(|(ticket, _)| *ticket)
     }
 
+    pub(super) fn is_from_a_sibling(&self, context: &Context) -> bool {
+        (self.tickets()).any(|ticket| context.siblings.owner_of(ticket).is_some())
+    }
+
     fn has_ticket(&self, ticket: Ticket) -> bool {
         self.tickets().any(|other| other == ticket)
     }
@@ -175,9 +179,10 @@ pub struct Sender {
     pub settled_below: u64,
     /// Whether it was taken back from a home that confirmed nothing for it. It is then passed again only if we are cut off.
     pub is_reclaimed: bool,
-    /// Whether it waits for a quorum to [deny its receipt](super::wariness), and whether one has.
-    pub is_held_back: bool,
-    pub is_cleared: bool,
+    /// The sequence whose receipt it waits for a quorum to [deny](super::wariness).
+    pub held_back_for: Option<u64>,
+    /// The lowest for which one has. That frees the later slots too, since locks have no gaps, but no earlier one.
+    pub cleared_from: u64,
     pub contest: Option<Box<Contest>>,
     /// How often its run has begun with a slot that was said to be settled.
     settled_runs: u32,
@@ -200,8 +205,8 @@ impl Sender {
             stall: None,
             settled_below: 0,
             is_reclaimed: false,
-            is_held_back: false,
-            is_cleared: false,
+            held_back_for: None,
+            cleared_from: u64::MAX,
             contest: None,
             settled_runs: 0,
         }
@@ -226,9 +231,11 @@ impl Sender {
             .filter_map(|(pooled, next)| (pooled.sequence() > next).then_some(&**pooled))
     }
 
-    /// Whether its first transfer has never gone out, and nothing shows that the slot is free.
-    pub fn is_unchecked(&self) -> bool {
-        !self.is_cleared && self.sent.is_none() && !self.transfers[0].sendings.may_be_held()
+    /// The transfers of its next run that have been in no batch, and whose slots nothing shows to be free.
+    pub fn unchecked(&self) -> impl Iterator<Item = &Pooled> {
+        (self.transfers.range(..self.run_length()))
+            .take_while(|pooled| pooled.sequence() < self.cleared_from)
+            .filter_map(|pooled| (!pooled.sendings.was_batched()).then_some(&**pooled))
     }
 
     /// Whether the transfer at `sequence` is out for votes, or with a sibling.
@@ -263,9 +270,7 @@ impl Sender {
     /// otherwise pass it back and forth.
     fn stays_here(&self, context: &Context) -> bool {
         (self.is_reclaimed && !context.siblings.is_cut_off())
-            || self.transfers[0]
-                .tickets()
-                .any(|ticket| context.siblings.owner_of(ticket).is_some())
+            || self.transfers[0].is_from_a_sibling(context)
     }
 
     /// A sibling may have sent validators its transfers before the sequence `end`.
@@ -594,6 +599,14 @@ impl Schedule {
                 context.clients.receipts(sender.owner.client),
             );
             sender.places = places;
+        }
+    }
+
+    /// Ends its backoff. A run that is out for votes stays out.
+    pub fn wake(&mut self, context: &mut Context, sender: &mut Sender) {
+        match sender.sent {
+            Some(_) => self.set_state(sender, State::Queued),
+            None => self.requeue(context, sender),
         }
     }
 

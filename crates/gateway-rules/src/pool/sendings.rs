@@ -16,16 +16,27 @@ pub struct Sendings {
     refused: u32,
     /// The most transfers that have gone ahead of it in a run.
     most_ahead: u16,
+    was_batched: bool,
 }
 
 impl Sendings {
     /// A sibling may have put it in a batch, behind any others.
     pub fn add(&mut self) {
-        self.add_behind(u16::MAX);
+        self.count(u16::MAX);
     }
 
     /// It has gone in a batch, with so many `ahead` of it in its run.
     pub fn add_behind(&mut self, ahead: u16) {
+        self.was_batched = true;
+        self.count(ahead);
+    }
+
+    /// Whether it has gone in one of this gateway's own batches. A sibling may have held it back.
+    pub fn was_batched(self) -> bool {
+        self.was_batched
+    }
+
+    fn count(&mut self, ahead: u16) {
         self.made = self.made.saturating_add(1);
         self.most_ahead = self.most_ahead.max(ahead);
     }

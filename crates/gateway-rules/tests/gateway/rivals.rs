@@ -332,8 +332,8 @@ fn after_an_outage_a_transfer_that_lacks_its_predecessor_is_told_so() {
     assert_eq!(world.confirmed[1].0, other.transfer);
 }
 
-/// The gateway restarts in the [outage], which goes on for a while. Then it is brought the rival.
-fn restart() -> (World, [SignedTransfer; 2]) {
+/// The gateway restarts in the [outage], which goes on for a while.
+fn restarted() -> (World, [SignedTransfer; 2]) {
     let (mut world, rivals) = outage();
     world.validators[..2]
         .iter_mut()
@@ -341,6 +341,12 @@ fn restart() -> (World, [SignedTransfer; 2]) {
     world.gateways[0] = Gateway::new(world.network.clone(), Settings::default(), 3);
     world.run(60_000);
     world.cast(0..4, Role::Honest);
+    (world, rivals)
+}
+
+/// It has [restarted], and is brought the rival.
+fn restart() -> (World, [SignedTransfer; 2]) {
+    let (mut world, rivals) = restarted();
     world.submit(0, 2, vec![rivals[1]]);
     (world, rivals)
 }
@@ -367,6 +373,17 @@ fn a_restart_does_not_free_the_slot() {
     assert_held_back(world, rivals);
 }
 
+/// While half of the validators are dark, the first gateway lets go of so many full `runs`.
+fn overflow(world: &mut World, runs: u64) {
+    world.cast(0..2, Role::Busy);
+    set_links(world, 0..1, 0..4, true);
+    for from in 10..10 + runs {
+        let run = (0..4_096).map(|sequence| world.transfer(from, sequence, 5, 1));
+        world.submit(0, from, run.collect());
+        await_answer(world);
+    }
+}
+
 /// Bug Z1581.
 #[test]
 fn a_memory_that_overflows_in_an_outage_does_not_free_the_slot() {
@@ -374,13 +391,7 @@ fn a_memory_that_overflows_in_an_outage_does_not_free_the_slot() {
     world.validators[..2]
         .iter_mut()
         .for_each(|it| it.locked = 1);
-    world.cast(0..2, Role::Busy);
-    set_links(&mut world, 0..1, 0..4, true);
-    for from in 10..26 {
-        let run = (0..4_096).map(|sequence| world.transfer(from, sequence, 5, 1));
-        world.submit(0, from, run.collect());
-        await_answer(&mut world);
-    }
+    overflow(&mut world, 16);
     let forgotten = world.gateways[0].crowded_out(rivals[0].transfer.slot());
     assert_eq!(forgotten.code, Code::Overloaded);
 
@@ -449,4 +460,97 @@ fn copies_of_a_transfer_do_not_keep_its_receipt_from_its_payer() {
         world.run(100);
         assert_eq!((world.confirmed.len(), world.unanswered.len()), (32, 0));
     }
+}
+
+/// Bug Z2004. The rival comes while the later one is looked up, is out for votes, or has been refused.
+#[test]
+fn after_a_restart_a_later_sequence_does_not_clear_an_earlier_slot() {
+    for lead in (10..150).step_by(10) {
+        let (mut world, rivals) = restarted();
+        world.submit(0, 4, vec![world.transfer(1, 1, 3, 1)]);
+        world.run(lead);
+        world.submit(0, 2, vec![rivals[1]]);
+        assert_held_back(world, rivals);
+    }
+}
+
+/// Half of the validators have locked a transfer that the first gateway sent before it restarted. It reaches none since.
+fn restarted_and_cut_off() -> (World, [SignedTransfer; 2]) {
+    let (mut world, rivals) = cut_off();
+    for validator in &mut world.validators[..2] {
+        validator.lock(rivals[0]);
+        validator.locked = 1;
+    }
+    world.run(20_000);
+    let settings = Settings {
+        siblings: 1,
+        ..Settings::default()
+    };
+    world.gateways[0] = Gateway::new(world.network.clone(), settings, 3);
+    set_links(&mut world, 0..1, 0..4, false);
+    let (sibling, up) = (0, true);
+    world.input(0, Input::SiblingLink { sibling, up });
+    world.run(2_500);
+    (world, rivals)
+}
+
+/// Bug Z2003.
+#[test]
+fn a_home_checks_the_slots_that_a_restarted_sibling_passes() {
+    let (mut world, [_, rival]) = restarted_and_cut_off();
+    let other = world.transfer(7, 0, 2, 1);
+    world.submit(0, 2, vec![rival, other]);
+    world.run(5_000);
+    assert_eq!(world.confirmed[0].0, other.transfer);
+    assert_eq!(world.gateways[1].load().0, 1);
+    assert!(!was_sent(&world, &rival), "the rival was forwarded");
+}
+
+/// Bug Z2003.
+#[test]
+fn a_stay_at_a_sibling_does_not_count_as_a_check() {
+    for hangs_up in [false, true] {
+        let (mut world, [_, rival]) = restarted_and_cut_off();
+        world.submit(0, 2, vec![rival]);
+        world.run(1_000);
+        if hangs_up {
+            withdraw(&mut world, 2, &rival);
+        }
+        set_links(&mut world, 1..2, 0..4, false);
+        set_links(&mut world, 0..1, 0..4, true);
+        world.run(3_000);
+        let other = world.transfer(7, 0, 2, 1);
+        world.submit(0, 2, vec![rival, other]);
+        world.run(5_000);
+        assert_eq!(world.confirmed[0].0, other.transfer);
+        assert!(!was_sent(&world, &rival), "the rival was forwarded");
+    }
+}
+
+#[test]
+fn a_home_sends_the_very_transfer_that_is_locked_in_the_end() {
+    let (mut world, [first, _]) = restarted_and_cut_off();
+    world.submit(0, 1, vec![first]);
+    world.run(10_000);
+    assert_eq!(world.confirmed[0].0, first.transfer);
+}
+
+/// Bug Z2003. The sibling has seen none of the transfers that filled the memory.
+#[test]
+fn a_home_checks_the_slots_of_a_sibling_whose_memory_has_overflowed() {
+    let (mut world, [_, rival]) = restarted_and_cut_off();
+    set_links(&mut world, 0..1, 0..4, true);
+    world.run(15_000);
+    set_links(&mut world, 1..2, 0..4, false);
+    world.cast(2..4, Role::Dark);
+    overflow(&mut world, 17);
+
+    set_links(&mut world, 0..1, 0..4, false);
+    set_links(&mut world, 1..2, 0..4, true);
+    world.cast(0..4, Role::Honest);
+    let other = world.transfer(7, 0, 2, 1);
+    world.submit(0, 2, vec![rival, other]);
+    world.run(7_000);
+    assert_eq!(world.confirmed[0].0, other.transfer);
+    assert!(!was_sent(&world, &rival), "the rival was forwarded");
 }
