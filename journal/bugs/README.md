@@ -819,11 +819,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1977](Z1977-the-checks-thaw-races-a-timeout.md) | 3 | The outside check's `thaw` raced a command's timeout | Fixed |
 | [Z1985](Z1985-a-word-covers-a-later-standby.md) | 1 | `lantern trust` covered a standby that began after it | Fixed |
 | [Z1986](Z1986-a-leaving-outranks-a-later-standby.md) | 1 | the first recovery after `anchor leave` joins on a stale fence | Open |
-| [Z1987](Z1987-a-key-file-for-an-anchor-that.md) | 1 | A key file for an anchor that the validator never started on is never barred: two receipts | Open |
-| [Z1988](Z1988-a-leaving-that-reached-no-peer-is.md) | 1 | A leaving that reached no peer is never told if the store enrols again, so the old key file votes: two receipts | Open |
+| [Z1987](Z1987-a-key-file-for-an-anchor-that.md) | 1 | A key file for an anchor that the validator never started on is never barred: two receipts | Fixed |
+| [Z1988](Z1988-a-leaving-that-reached-no-peer-is.md) | 1 | A leaving that reached no peer is never told if the store enrols again, so the old key file votes: two receipts | Fixed |
 | [Z1989](Z1989-a-word-lifts-an-old-files-bar.md) | 1 | `lantern trust` lifted the bar on an older build's stale key file | Fixed |
 | [Z1990](Z1990-a-trusted-tenure-outranks-unseen.md) | 1 | a trusted start that was cut off outranked a later twin unseen | Fixed |
-| [Z1991](Z1991-peers-drop-the-farewell-of-an-enrolment.md) | 1 | Peers drop the farewell of an enrolment that waited for a copy, so its key file is never barred: two receipts | Open |
+| [Z1991](Z1991-peers-drop-the-farewell-of-an-enrolment.md) | 1 | Peers drop the farewell of an enrolment that waited for a copy, so its key file is never barred: two receipts | Fixed |
 | [Z2000](Z2000-through-a-sibling-a-receipt-that-all.md) | 3 | Through a sibling, a receipt that all have denied is called "out of reach", with `retry` | Open |
 | [Z2001](Z2001-with-refused-hold-ms-below-a-rounds.md) | 3 | With `refused_hold_ms` below a round's time, an unfunded transfer waits 30 s, and gets `pending` | Open |
 | [Z2002](Z2002-an-eventsource-gets-not-one-byte-for.md) | 3 | An `EventSource` gets not one byte, for as long as a gateway has had no quorum | Open |

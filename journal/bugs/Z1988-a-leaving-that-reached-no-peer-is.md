@@ -1,13 +1,25 @@
-# Z1988: A leaving that reached no peer is never told if the store enrols again, so the old key file votes: two receipts
+# Z1988: a leaving that reached no peer was never told, if the store enrolled again
 
-> 2027-01-09, `8c27150a`. Rank 1. **Open.**
+> 2027-01-09, `8c27150a`. Rank 1. **Fixed.**
 
-A model found it, while testing the fixes that followed `8c27150a`. This is its report, with that code's line numbers.
+## How it showed
 
-`anchor leave --lost` reaches no peer, and says that "only this store can tell them". That very store enrols in a new anchor, starts and joins, with every peer up. It never tells them. The old database returns, and a standby with the earlier file votes, beside the validator if that reaches no peer. With one liar, two receipts verify.
+A model found it, while testing the fixes that followed `8c27150a`. `anchor leave --lost` reached no peer. That store enrolled in a new anchor, and joined. The old database returned, and a standby with the earlier file voted. With one liar, two receipts verified.
 
-- **Breaks** B4, B5, rule 4 of `tenures-without-clocks.md`, and anchors.md, "Moving". The command asks for a second run only before the store is set aside.
-- **Cause:** `last_leaving` works out the farewell for `anchor_after`, but neither `enrol` nor an anchored start signs or sends it. Peers see one enrolment follow another.
-- **Control:** if the command reached the peers, the standby is barred. **Before:** fix4 shows it too.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1988_untold_leaving_is_never_told.py) shows it.
+Only `anchor leave` signs a leaving. Peers saw one enrolment follow another, as at any takeover.
+
+## The fix
+
+`anchor enrol` refuses until `2f + 1` peers hold the key's last leaving. The key file names that, as `anchor_left`, so a lost store does not hide it.
+
+To have the enrolled process tell the leaving was weighed. That adds a rule to tenures, and the recovery that follows a leaving needs as many peers anyway.
+
+## What it cost
+
+A key that has ever left an anchor cannot enrol while its network is stopped, or beside `f` dark validators. It can run with `anchor = "none"` meanwhile.
+
+## Tests
+
+`a_key_is_enrolled_again_only_once_enough_peers_hold_its_leaving` in `traps/rivals.rs`, with the planted bug `an-enrolment-follows-an-unheard-leaving`. The test on real processes and the model are [Z1987's](Z1987-a-key-file-for-an-anchor-that.md).

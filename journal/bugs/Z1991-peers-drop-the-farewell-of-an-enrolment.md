@@ -1,13 +1,23 @@
-# Z1991: Peers drop the farewell of an enrolment that waited for a copy, so its key file is never barred: two receipts
+# Z1991: peers dropped the farewell of an enrolment that waited for a copy
 
-> 2027-01-09, `8c27150a`. Rank 1. **Open.**
+> 2027-01-09, `8c27150a`. Rank 1. **Fixed.**
 
-A model found it, while testing the fixes that followed `8c27150a`. This is its report, with that code's line numbers.
+## How it showed
 
-A copy with no anchor runs for a time, and is ended. The key enrols in A, and its start waits because of that copy. The operator leaves A (`--lost`, all peers up, no warning), enrols in B, and truthfully says `--alone`. A returns, and a standby with A's file votes, beside the validator if that reaches no peer. With one liar, two receipts verify. It showed in 3 of 3 runs, and takes more steps than Z1987 or Z1988.
+A model found it, while testing the fixes that followed `8c27150a`. A copy with no anchor ran, and was ended. The key enrolled in A, waited because of that copy, and moved to B with a truthful `--alone`. A returned, and a standby with its file voted. With one liar, two receipts verified.
 
-- **Breaks** the same as Z1987.
-- **Cause:** a farewell's `since` is `cleared + 1`, which is below the uncleared copy's. `is_latest_unanchored` ranks by `since` first, so the farewell is not kept, and B's enrolment erases it.
-- **Control:** with `--alone` before the move, the standby is barred. **Before:** fix4 shows it too.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1991_farewell_below_a_dead_copy.py) shows it.
+A peer kept one tenure with no anchor for each key, for two purposes. The latest shows a copy, and the greatest bars earlier key files. Here they differed, and the copy's won. A copy's tenure that came after the farewell would have erased it too.
+
+## The fix
+
+A peer keeps both.
+
+## What it cost
+
+An answer may hold only two tenures for each key, since older builds refuse more. If it is full, it first leaves out copies that have been cleared, and never what is in the asker's name. A peer on `619b9194` still keeps only the latest.
+
+## Tests
+
+`a_copys_tenure_erases_no_leaving` in `traps/rivals.rs`, with the planted bugs `a-copy-erases-a-leaving` and `an-answer-outgrows-its-room`. The model `moves`.

@@ -21,6 +21,7 @@ Tenures already form one order, since each is signed above all that its signer w
 - A voter stops for any greater tenure. That deleted a comparison of times. A random number in the field that only anchors use keeps two from being equal, so the wire is unchanged.
 - A tenure is signed only for a fence that has not passed. That compares a clock with its own earlier reading.
 - A key file names the leaving that it follows, by its place in that order. That deleted its date.
+- Every leaving is above all before it, and the next enrolment waits until `2f + 1` peers hold it. That came later, with Z1987, Z1988 and Z1991.
 
 Clocks still choose between giving way and recovering, and either is safe. They also stop a trusted start that was cut off from passing a later twin, which only narrows the operator's word. The words of `anchor leave` and `--alone` are still dated by the command's clock.
 

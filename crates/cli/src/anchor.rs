@@ -92,7 +92,7 @@ pub async fn run(args: Args, out: Output) -> anyhow::Result<()> {
             );
             if !left.peers_know {
                 prose += "\nToo few peers have heard, so only this store can tell them. \
-                          Before you set it aside or go back a release, run this again with the peers up.";
+                          Before you enrol, set it aside or go back a release, run this again with the peers up.";
             }
             out.print(&left, prose);
         }

@@ -14,6 +14,7 @@
 //! - [`tenure`] has those peers lose their disks, and learn again of a successor or an enrolment.
 //! - [`denials`] has them doubt their disks, or be replaced themselves, while a replaced process asks them.
 //! - [`rivals`] has two processes with one key and no anchor, on any clocks.
+//! - [`moves`] has a key that goes from anchor to anchor, and the files that it leaves behind.
 //! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`shares`] has the shares of a short receipt, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
@@ -31,6 +32,7 @@ pub mod credits;
 pub mod denials;
 pub mod doubt;
 pub mod lanes;
+pub mod moves;
 pub mod parts;
 pub mod payments;
 pub mod rivals;
@@ -82,6 +84,7 @@ pub trait Searchable:
 }
 
 impl Searchable for anchor::Scenario {}
+impl Searchable for moves::Scenario {}
 impl Searchable for parts::Scenario {}
 impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}

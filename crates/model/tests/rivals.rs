@@ -31,3 +31,17 @@ fn each_rule_is_needed() {
         );
     }
 }
+
+/// Bugs Z1987, Z1988 and Z1991.
+#[test]
+fn only_the_latest_key_file_votes_and_each_rule_of_that_is_needed() {
+    use lantern_model::moves::{EARLIER_FILES_ARE_BARRED, Flaw::*, Scenario};
+    holds("moves", Scenario(None));
+    for flaw in [EndsOnlyWhatRan, EnrolsUnheard, CopyErases] {
+        breaks(
+            &format!("{flaw:?}"),
+            Scenario(Some(flaw)),
+            EARLIER_FILES_ARE_BARRED,
+        );
+    }
+}

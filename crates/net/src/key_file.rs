@@ -28,6 +28,7 @@ pub struct KeyFile {
     anchor: Option<String>,
     anchor_id: Option<String>,
     anchor_after: Option<Millis>,
+    anchor_left: Option<Millis>,
 }
 
 #[derive(Deserialize)]
@@ -38,6 +39,7 @@ struct Text {
     anchor: Option<String>,
     anchor_id: Option<String>,
     anchor_after: Option<Millis>,
+    anchor_left: Option<Millis>,
 }
 
 /// An anchor's name, its id, and the `attested` of the key's last leaving before it was enrolled there.
@@ -58,9 +60,9 @@ fn without_anchor(text: &str) -> (&str, String) {
 }
 
 /// The name goes last, where an older build looks for it.
-fn anchor_lines(enrolment: Option<Enrolment>) -> String {
+fn anchor_lines(enrolment: Option<Enrolment>, left: Option<Millis>) -> String {
     let Some((name, id, after)) = enrolment else {
-        return String::new();
+        return left.map_or(String::new(), |it| format!("anchor_left = {it}\n"));
     };
     let after = after.map(|it| format!("anchor_after = {it}\n"));
     let id = id.map(|it| format!("anchor_id = {}\n", toml::Value::from(it)));
@@ -77,6 +79,7 @@ impl KeyFile {
             anchor: None,
             anchor_id: None,
             anchor_after: None,
+            anchor_left: None,
         }
     }
 
@@ -88,6 +91,7 @@ impl KeyFile {
             anchor: None,
             anchor_id: None,
             anchor_after: None,
+            anchor_left: None,
         }
     }
 
@@ -111,19 +115,40 @@ impl KeyFile {
         Some((self.anchor()?, self.anchor_id.as_deref(), self.anchor_after))
     }
 
+    /// The least `attested` of a leaving that ends every enrolment which this file has had. Zero if it shows none.
+    pub fn least_leaving(&self) -> Millis {
+        let after = self.anchor_after.or(self.anchor().map(|_| 0));
+        (after.map(|it| it.saturating_add(1)).max(self.anchor_left)).unwrap_or(0)
+    }
+
     /// Durably names an anchor in the file at `path`, or none. Only the last lines are touched, so the key is never at risk, and
     /// the folder need not be writable.
     pub fn set_anchor(path: &Path, anchor: Option<Enrolment>) -> Result<(), FileError> {
+        Self::set_last_lines(path, anchor, None)
+    }
+
+    /// Likewise names no anchor, but the `attested` of the `leaving` that the next enrolment must follow.
+    pub fn set_left(path: &Path, leaving: Millis) -> Result<(), FileError> {
+        Self::set_last_lines(path, None, Some(leaving))
+    }
+
+    fn set_last_lines(
+        path: &Path,
+        anchor: Option<Enrolment>,
+        left: Option<Millis>,
+    ) -> Result<(), FileError> {
         let write = || -> io::Result<()> {
             let text = Zeroizing::new(fs::read_to_string(path)?);
             let (kept, comments) = without_anchor(&text);
-            let lines = format!("\n{comments}{}", anchor_lines(anchor));
+            let lines = format!("\n{comments}{}", anchor_lines(anchor, left));
             let whole = Zeroizing::new(format!("{kept}{lines}"));
             if crate::parse_toml::<serde::de::IgnoredAny>(&whole).is_err() {
                 return Err(io::Error::other("`anchor` must be its last setting"));
             }
             let file = File::options().write(true).open(path)?;
-            file.write_all_at(lines.as_bytes(), kept.len() as u64)?;
+            // A kill before the file is cut must leave no stump of a line.
+            let padded = format!("{lines:\n<0$}", text.len() - kept.len());
+            file.write_all_at(padded.as_bytes(), kept.len() as u64)?;
             file.set_len((kept.len() + lines.len()) as u64)?;
             file.sync_all()
         };
@@ -182,7 +207,7 @@ impl KeyFile {
             let seed = Zeroizing::new(hex::encode(&self.seed[..]));
             writeln!(file, "seed = \"{}\"", *seed)?;
         }
-        file.write_all(anchor_lines(self.enrolment()).as_bytes())?;
+        file.write_all(anchor_lines(self.enrolment(), self.anchor_left).as_bytes())?;
         file.sync_all()
     }
 
@@ -216,6 +241,7 @@ impl KeyFile {
             anchor: text.anchor,
             anchor_id: text.anchor_id,
             anchor_after: text.anchor_after,
+            anchor_left: text.anchor_left,
         })
     }
 
@@ -270,4 +296,21 @@ fn a_key_file_that_ends_in_a_comment_can_change_its_anchor() {
         assert_eq!(KeyFile::load(&path).unwrap().enrolment(), anchor);
         assert!(fs::read_to_string(&path).unwrap().contains("# backed up"));
     }
+}
+
+/// Bug Z1988.
+#[test]
+fn a_key_file_remembers_its_leaving_through_a_change_of_passphrase() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("key");
+    let least = || KeyFile::load(&path).unwrap().least_leaving();
+    KeyFile::generate(true).create(&path).unwrap();
+    assert_eq!(least(), 0);
+    for (after, expected) in [(None, 1), (Some(7), 8)] {
+        KeyFile::set_anchor(&path, Some(("db", Some("1d"), after))).unwrap();
+        assert_eq!(least(), expected);
+    }
+    KeyFile::set_left(&path, 9).unwrap();
+    assert_eq!(KeyFile::set_passphrase(&path, None).unwrap().anchor(), None);
+    assert_eq!(least(), 9);
 }

@@ -109,6 +109,16 @@ pub enum Problem {
     )]
     Untold,
     #[error(
+        "fewer than {0} peers show that this key has left its last anchor, so a key file for that could still vote; nothing has changed. \
+         Once they are up, run `lantern anchor leave --lost`, and enrol again"
+    )]
+    LeavingUnheard(usize),
+    #[error(
+        "this anchor has no row for this key, but its peers or its store hold an enrolment that has not ended; nothing has changed. \
+         End every other process with this key, run `lantern anchor leave --lost` while peers are up, and enrol again"
+    )]
+    NeverLeft,
+    #[error(
         "the anchor is on this machine, so a snapshot could take it back with the disk; use another machine"
     )]
     SameMachine,

@@ -19,7 +19,7 @@ use lantern_store::{Log, Store};
 use lantern_validator_rules::{
     LogIndex, Record, Testimony,
     anchor::{Mark, Row, Standing},
-    end_of_log, last_leaving, standing_at_enrolment,
+    end_of_log, farewell, hearers_needed, is_leaving_held, last_leaving, standing_at_enrolment,
 };
 use serde::Serialize;
 use std::time::Duration;
@@ -147,12 +147,12 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     check_peers_are_upgraded(&files.identity.network, &files.peers(config, &store, None)?).await?;
     let mut witness = files.witness(config)?;
     let end = end_unless_damaged(&store)?;
+    let leaving = leaving_to_follow(config, &files, &store, row).await?;
 
     let standing = end.map(|end| standing_at_enrolment(row, end, witness.testimony()));
     if standing == Some(Standing::Old) {
         declare_old(config, &store)?;
     }
-    let leaving = find_last_leaving(config, &files, &store).await?;
     database.name_table(&config.key, Some(leaving))?;
 
     if standing == Some(Standing::Whole) {
@@ -171,17 +171,55 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     Ok((name, Enrolled::Unproved))
 }
 
-/// If this misses the last, the new key file is barred, which is safe.
-async fn find_last_leaving(config: &Config, files: &Files, store: &Store) -> Result<Millis, Error> {
+/// The key's last leaving, if peers will bar every earlier key file by it. If this misses the last, the new one is barred too.
+async fn leaving_to_follow(
+    config: &Config,
+    files: &Files,
+    store: &Store,
+    row: Row,
+) -> Result<Millis, Error> {
+    let network = &files.identity.network;
     let peers = files.peers(config, store, Some(&files.identity.key))?;
-    let at_peers = Holdings::ask(files, &peers).await.unanchored;
-    let logged = Salvage::new(config, store).skim(|log, from| {
-        let records = (from..log.held().end).filter_map(|index| read(log, index));
-        Vec::from_iter(
-            records.filter(|it| matches!(it, Record::Tenures(_) | Record::Unanchored(_))),
-        )
-    });
-    Ok(last_leaving(files.identity.me, logged, at_peers))
+    let holdings = Holdings::ask(files, &peers).await;
+    let past = OwnPast::read(config, files, store);
+
+    // With a row, this is an older copy of the key file, and its anchor is the one that the key has.
+    if matches!(row, Row::Empty | Row::Left) && (past.is_enrolled || holdings.show_enrolment()) {
+        return Err(Problem::NeverLeft.into());
+    }
+    let leaving = (past.leaving).max(holdings.unanchored.map_or(0, |it| it.attested));
+    match is_leaving_held(network, &holdings.answers, leaving) {
+        true => Ok(leaving),
+        false => Err(Problem::LeavingUnheard(hearers_needed(network)).into()),
+    }
+}
+
+/// What a key file and its store show of earlier anchors.
+struct OwnPast {
+    /// The `attested` that the last leaving has at least.
+    leaving: Millis,
+    /// Whether the store has an anchor that it has not left.
+    is_enrolled: bool,
+}
+
+impl OwnPast {
+    fn read(config: &Config, files: &Files, store: &Store) -> Self {
+        let logged = Salvage::new(config, store).skim(|log, from| {
+            let records = (from..log.held().end).filter_map(|index| read(log, index));
+            Vec::from_iter(records.filter(|it| {
+                matches!(
+                    it,
+                    Record::Tenures(_) | Record::Anchor(_) | Record::Unanchored(_)
+                )
+            }))
+        });
+        let last = logged.iter().rfind(|it| !matches!(it, Record::Tenures(_)));
+        Self {
+            // A key file that has left may be given a store from before that.
+            is_enrolled: matches!(last, Some(Record::Anchor(_))) && files.least_leaving == 0,
+            leaving: last_leaving(files.identity.me, logged, None).max(files.least_leaving),
+        }
+    }
 }
 
 /// Gives a stopped validator its operator's word that no other process runs with its key.
@@ -260,10 +298,9 @@ pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     let files = Files::load(config)?;
     let store = Store::lock(files.setup.clone())?;
     let mut witness = files.witness(config)?;
-    let network = &files.identity.network;
-    let needed = (2 * network.faults() + 1).min(network.size() - 1);
+    let needed = hearers_needed(&files.identity.network);
     let peers = files.peers(config, &store, Some(&files.identity.key))?;
-    let holdings = Holdings::ask(&files, &peers).await;
+    let mut holdings = Holdings::ask(&files, &peers).await;
     let (anchor, left_at) = match is_lost {
         true if still_runs(config, &files, &store).await? => return Err(Problem::StillRuns.into()),
         true => (files.enrolled_in.clone(), now()),
@@ -284,15 +321,18 @@ pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     // With no witness, the recovery also waits out its whole quarantine.
     declare_unanchored(config, &store, left_at)?;
     witness.keep(Testimony::Nothing);
-    if let Some(farewell) = holdings.farewell(left_at) {
+    let mut leaving = OwnPast::read(config, &files, &store).leaving;
+    if let Some(farewell) = farewell(&holdings.answers, leaving, left_at) {
         // After going back a release, the next enrolment would take it for a copy's tenure.
         declare_alone(config, &store, WallTime(farewell.since))?;
+        holdings = Holdings::tell(&files, &peers, farewell).await;
+        leaving = farewell.attested;
     }
-    let peers_know = holdings.tell(&files, &peers, left_at).await.freed() >= needed;
+    let peers_know = holdings.freed() >= needed;
     if !peers_know && !is_lost {
         return Err(Problem::Untold.into());
     }
-    KeyFile::set_anchor(&config.key, None)?;
+    KeyFile::set_left(&config.key, leaving)?;
     Ok(Left { anchor, peers_know })
 }
 

@@ -22,6 +22,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 
 /// The tenures that peers hold in our name.
 pub(crate) struct Holdings {
+    /// All of them, for each peer that has answered.
+    pub answers: Vec<Vec<Tenure>>,
     /// The greatest at each peer that has answered.
     greatest: Vec<Tenure>,
     /// The greatest of all that has no anchor.
@@ -34,20 +36,11 @@ impl Holdings {
         Self::after(files, peers, &Request::Blob(ASK_TENURES)).await
     }
 
-    /// What ends the greatest enrolment among them, for a key that left at that time.
-    pub fn farewell(&self, left_at: WallTime) -> Option<Tenure> {
-        let enrolment = self.greatest.iter().filter(|held| held.is_anchored).max();
-        enrolment?.farewell(left_at.0)
-    }
-
-    /// Tells every peer that the key left its anchor at that time, if any still holds an enrolment.
-    pub async fn tell(self, files: &Files, peers: &[Dialer], left_at: WallTime) -> Self {
+    /// Tells every peer that the key has left its anchor.
+    pub async fn tell(files: &Files, peers: &[Dialer], farewell: Tenure) -> Self {
         let Identity {
             network, me, key, ..
         } = &files.identity;
-        let Some(farewell) = self.farewell(left_at) else {
-            return self;
-        };
         Self::after(
             files,
             peers,
@@ -73,9 +66,14 @@ impl Holdings {
         (self.greatest.iter().max()).is_some_and(|it| !it.is_anchored && it.attested > 0)
     }
 
+    /// Whether the latest that any peer knows is that the key has an anchor.
+    pub fn show_enrolment(&self) -> bool {
+        (self.greatest.iter().max()).is_some_and(|it| it.is_anchored)
+    }
+
     /// Whether the key has been enrolled again, since it left the anchor in which it was `enrolled_after` that leaving.
     pub fn show_move_since(&self, enrolled_after: Option<Millis>) -> bool {
-        (self.greatest.iter().max()).is_some_and(|it| it.is_anchored)
+        self.show_enrolment()
             && self
                 .unanchored
                 .is_some_and(|it| it.ends_enrolment(enrolled_after))
@@ -102,6 +100,7 @@ impl Holdings {
         Self {
             greatest: answers.iter().map(greatest).collect(),
             unanchored: unanchored.copied().max(),
+            answers,
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     writer,
 };
 use lantern_net::{Dialer, KeyFile, NetworkFolder};
-use lantern_protocol::{Digest, SecretKey, time::WallTime};
+use lantern_protocol::{Digest, Millis, SecretKey, time::WallTime};
 use lantern_store::{Setup, Store};
 use lantern_validator_rules::{Identity, PARKED_BYTES, Record, records_of_leaving};
 use std::{sync::Arc, time::UNIX_EPOCH};
@@ -29,6 +29,8 @@ pub(crate) struct Files {
     /// The anchor that the settings name, and the name of the one in the key file.
     pub anchor: Option<Database>,
     pub enrolled_in: Option<String>,
+    /// See [`KeyFile::least_leaving`].
+    pub least_leaving: Millis,
 }
 
 impl Files {
@@ -75,6 +77,7 @@ impl Files {
             setup,
             anchor,
             enrolled_in,
+            least_leaving: key_file.least_leaving(),
         })
     }
 

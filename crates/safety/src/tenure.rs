@@ -97,6 +97,8 @@ pub(crate) struct Tenancy {
     moment: u64,
     /// Like `known`, but the latest with no anchor, which an enrolment must not erase.
     unanchored: BTreeMap<ValidatorId, Signed<Tenure>>,
+    /// The greatest with no anchor, which bars earlier key files. It need not be the latest, and neither may erase the other.
+    leavings: BTreeMap<ValidatorId, Signed<Tenure>>,
     /// The latest fence for which we reported to each peer, knowing of no anchor.
     pub reported: BTreeMap<ValidatorId, WallTime>,
     /// What peers have shown of our key's past.
@@ -140,10 +142,18 @@ impl Tenancy {
     }
 
     fn is_news(&self, signed: &Signed<Tenure>) -> bool {
-        self.outranks(signed) || self.is_latest_unanchored(signed)
+        self.outranks(signed) || self.is_latest_unanchored(signed) || self.is_last_leaving(signed)
+    }
+
+    fn is_last_leaving(&self, signed: &Signed<Tenure>) -> bool {
+        let held = self.leavings.get(&signed.signer).map(|it| it.statement);
+        signed.statement.ends_enrolment(Some(0)) && Some(signed.statement) > held
     }
 
     fn hold(&mut self, signed: Signed<Tenure>) {
+        if self.is_last_leaving(&signed) {
+            self.leavings.insert(signed.signer, signed.clone());
+        }
         if self.is_latest_unanchored(&signed) {
             self.unanchored.insert(signed.signer, signed.clone());
         }
@@ -522,9 +532,32 @@ impl Safety {
     }
 
     fn held_tenures(&self) -> Vec<Signed<Tenure>> {
-        let outranked = (self.tenancy.unanchored.values())
+        let Tenancy {
+            known,
+            unanchored,
+            leavings,
+            ..
+        } = &self.tenancy;
+        let copies = (unanchored.values()).filter(|&it| Some(it) != leavings.get(&it.signer));
+        let outranked = (leavings.values().chain(copies))
             .filter(|it| Some(it.statement) != self.tenure_of(it.signer));
-        (self.tenancy.known.values().chain(outranked).cloned()).collect()
+        known.values().chain(outranked).cloned().collect()
+    }
+
+    /// An answer has room for two tenures a key, and a key may have three. Those that tell `asker` least are left out.
+    fn fit_answer(&self, asker: ValidatorId, held: &mut Vec<Signed<Tenure>>) {
+        let room = 2 * self.network.size();
+        if held.len() > room {
+            held.sort_by_key(|it| {
+                let greatest = self.tenure_of(it.signer).unwrap_or_default();
+                let is_cleared = greatest.is_anchored
+                    && it.statement.since <= greatest.cleared
+                    && Some(it) != self.tenancy.leavings.get(&it.signer);
+                let is_needed = it.statement == greatest || it.signer == asker;
+                (!is_needed, is_cleared, it.signer == self.me)
+            });
+            held.truncate(room);
+        }
     }
 
     /// Its answer to `asker`, which must wait until the log is durable.
@@ -537,6 +570,7 @@ impl Safety {
         }
         // It would stop the process that rightly has the key.
         held.retain(|it| !(it.signer == self.me && self.is_barred()));
+        self.fit_answer(asker, &mut held);
         Tenures {
             phase: match self.phase() {
                 _ if self.is_doubting() && !self.is_disk_trusted() => Phase::Doubting,

@@ -54,7 +54,10 @@ pub use continuity::{Continuity, RowVersions};
 pub use disk::{
     Disk, DiskPressure, Snapshot, Threads, VotingReserve, earlier_record_needed, read_entry,
 };
-pub use enrolling::{end_of_log, last_leaving, records_of_leaving, standing_at_enrolment};
+pub use enrolling::{
+    end_of_log, farewell, hearers_needed, is_leaving_held, last_leaving, records_of_leaving,
+    standing_at_enrolment,
+};
 pub use event::Event;
 pub use fetching::{Asked, Fetch, Need, Scheduler, Wants, choose_blob};
 pub use interface::{Audience, Effect, Input, TICK};

@@ -172,3 +172,41 @@ async fn a_key_does_not_leave_a_row_that_another_process_moves() {
     }
     panic!("it left a live row");
 }
+
+/// Bugs Z1987 and Z1988. No process runs on the second anchor, and a peer misses the first word that the key has left it.
+#[tokio::test]
+async fn a_key_is_enrolled_again_only_once_peers_bar_its_earlier_files() {
+    let (mut cluster, postgres) = anchored().await;
+    let set_up = |cluster: &Cluster, number: &str| {
+        postgres.sql(&format!("CREATE DATABASE postgres{number}"));
+        cluster.name_anchor(0, Some(&(postgres.url() + number)));
+        cluster.succeeds(0, "anchor setup", "is ready");
+    };
+    cluster.kill(&[0]);
+    cluster.succeeds(0, "anchor leave", "has left");
+    cluster.copy((0, "validator.key"), (0, "free.key"));
+    set_up(&cluster, "2");
+    cluster.succeeds(0, "anchor enrol", "is enrolled");
+    cluster.copy((0, ""), (STANDBY, ""));
+
+    cluster.copy((0, "free.key"), (0, "validator.key"));
+    set_up(&cluster, "3");
+    cluster.refuses(0, "anchor enrol", "an enrolment that has not ended");
+    cluster.copy((STANDBY, "validator.key"), (0, "validator.key"));
+
+    cluster.kill(&[1]);
+    cluster.succeeds(0, "anchor leave --lost", "Too few peers");
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    cluster.refuses(0, "anchor enrol", "could still vote");
+    cluster.restart(&[1]).await;
+    cluster.succeeds(0, "anchor leave --lost", "has left");
+    cluster.succeeds(0, "anchor enrol", "is enrolled");
+    cluster.restart(&[0]).await;
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+
+    cluster.kill(&[0]);
+    fs::remove_dir_all(cluster.path(STANDBY, "store")).unwrap();
+    cluster.start(STANDBY, "");
+    cluster.logs(STANDBY, "has left this anchor").await;
+    assert_eq!(cluster.get(STANDBY, "/ready").await, None);
+}

@@ -5,11 +5,15 @@ use super::{
     Action, Cluster, Party,
     host::{Load, Loaded, Task},
 };
-use lantern_protocol::{Digest, Millis, ValidatorId, time::WallTime};
+use lantern_protocol::{
+    Digest, Millis, Signed, ValidatorId,
+    time::WallTime,
+    wire::{self, Tenure},
+};
 use lantern_validator_rules::{
     Anchoring, Continuity, Input, LogIndex, Record, RowVersions, Step, Testimony,
     anchor::{Displaced, Holder, Mark, Round, Row, Standing, Swap},
-    end_of_log, last_leaving, records_of_leaving, standing_at_enrolment,
+    end_of_log, farewell, is_leaving_held, last_leaving, records_of_leaving, standing_at_enrolment,
 };
 
 /// How long a process waits for an answer, and how long after a failure it asks again or is started again.
@@ -82,13 +86,7 @@ impl Cluster {
             self.crash(validator);
         }
         let entropy = self.dice.bytes();
-        let peers = self.validators().filter(|&peer| self.is_running(peer));
-        let held = peers.flat_map(|peer| self.validator(peer).safety().tenures(validator).held);
-        let at_peers = held
-            .filter(|it| it.signer == validator)
-            .map(|it| it.statement);
-        let log = Vec::from_iter(self.disk(validator).latest_first());
-        let leaving = last_leaving(validator, log.into_iter().rev(), at_peers);
+        let leaving = self.last_leaving(validator);
         let host = self.host_mut(validator);
         (host.shuns_anchor, host.enrolled_after) = (false, Some(leaving));
         let end = end_of_log(host.disk.end(), host.disk.latest_first());
@@ -124,6 +122,36 @@ impl Cluster {
         }
     }
 
+    /// What each peer in reach would show a command of `validator`'s tenures.
+    fn holdings(&self, validator: ValidatorId) -> Vec<Vec<Tenure>> {
+        let peers = (self.validators()).filter(|&peer| peer != validator && self.is_running(peer));
+        Vec::from_iter(peers.map(|peer| {
+            let held = self.validator(peer).safety().tenures(validator).held;
+            let ours = held.iter().filter(|it| it.signer == validator);
+            ours.map(|it| it.statement).collect()
+        }))
+    }
+
+    fn last_leaving(&self, validator: ValidatorId) -> Millis {
+        let log = Vec::from_iter(self.disk(validator).latest_first());
+        last_leaving(
+            validator,
+            log.into_iter().rev(),
+            self.holdings(validator).concat(),
+        )
+        .max(self.host(validator).leaving)
+    }
+
+    /// Whether enough peers hold the last leaving for `lantern anchor enrol`. [`Self::anchor`] does not ask that.
+    pub fn may_enrol(&self, validator: ValidatorId) -> bool {
+        let network = &self.founding.network;
+        is_leaving_held(
+            network,
+            &self.holdings(validator),
+            self.last_leaving(validator),
+        )
+    }
+
     /// Whether a validator, or the one whose twin this is, has an anchor.
     pub fn is_anchored(&self, validator: Party) -> bool {
         let host = self.host(validator);
@@ -144,13 +172,31 @@ impl Cluster {
     pub fn leave_anchor(&mut self, validator: Party) {
         self.roll_back(validator, self.disk(validator).clone(), true);
         self.forget_anchor(validator);
-        self.host_mut(validator).testimony = Testimony::Nothing;
+        let host = self.host_mut(validator);
+        host.testimony = Testimony::Nothing;
+        host.leaving = host.leaving.max(host.enrolled_after.unwrap_or(0) + 1);
         let now = WallTime(self.time(validator).wall);
         let disk = &mut self.host_mut(validator).disk;
         for record in records_of_leaving(now) {
             disk.append(&record);
         }
         disk.sync(disk.end());
+    }
+
+    /// Likewise, when the peers that run answer. Returns what they were told.
+    pub fn say_farewell(&mut self, validator: ValidatorId) -> Tenure {
+        self.leave_anchor(validator);
+        let (at_least, now) = (
+            self.last_leaving(validator),
+            WallTime(self.time(validator).wall),
+        );
+        let told = farewell(&self.holdings(validator), at_least, now).expect("no later enrolment");
+        let key = &self.founding.keys[usize::from(validator)];
+        let signed = Signed::new(&self.founding.network, validator, key, told);
+        let peers = Vec::from_iter(self.validators().filter(|&peer| peer != validator));
+        self.tell(validator, peers, wire::Request::Tenure(signed));
+        self.run(1_000);
+        told
     }
 
     /// Stops a validator, and does as `lantern anchor enrol --alone` does once it is enrolled, with a clock that is so far `ahead`.

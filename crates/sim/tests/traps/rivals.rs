@@ -102,7 +102,7 @@ fn a_key_file_for_an_anchor_that_the_key_has_left_is_barred() {
     let mut cluster = anchored();
     let standby = empty_twin(&mut cluster);
     for _ in 0..2 {
-        say_farewell(&mut cluster);
+        cluster.say_farewell(0);
         cluster.anchor(0);
         cluster.start(0);
         joins(&mut cluster, 0);
@@ -123,16 +123,90 @@ fn a_key_file_for_an_anchor_that_the_key_has_left_is_barred() {
     assert_eq!(cluster.count(standby, Event::Barred), 1);
 }
 
-/// Validator 0 leaves its anchor, and tells its peers. Returns what it told them.
-fn say_farewell(cluster: &mut Cluster) -> Tenure {
-    let enrolment = cluster.validator(1).safety().tenure_of(0).unwrap();
-    let farewell = enrolment.farewell(cluster.time(0).wall).unwrap();
-    let founding = cluster.founding.clone();
-    let signed = Signed::new(&founding.network, 0, &founding.keys[0], farewell);
+/// Validator 0 starts on its new anchor, and is cut off. The one that the `standby`'s key file names comes back.
+fn the_move_bars(cluster: &mut Cluster, standby: Party) {
+    cluster.start(0);
+    joins(cluster, 0);
+    bob_pays(cluster, HONEST);
+    cluster.crash(0);
+    cluster.set_anchor_row(0, Row::Empty);
+    cluster.start(standby);
+    assert!(!cluster.run_until(40_000, |it| it.is_voting(standby)));
+    assert_eq!(cluster.count(standby, Event::Barred), 1);
+}
+
+/// Bug Z1987.
+#[test]
+fn a_key_file_for_an_anchor_that_never_ran_is_barred() {
+    for is_first in [true, false] {
+        let mut cluster = if is_first {
+            honest_cluster()
+        } else {
+            anchored()
+        };
+        cluster.run(1_000);
+        cluster.crash(0);
+        if !is_first {
+            cluster.say_farewell(0);
+        }
+        cluster.anchor(0);
+        let standby = empty_twin(&mut cluster);
+        cluster.say_farewell(0);
+        assert!(cluster.may_enrol(0));
+        cluster.anchor(0);
+        the_move_bars(&mut cluster, standby);
+    }
+}
+
+/// Bug Z1988.
+#[test]
+fn a_key_is_enrolled_again_only_once_enough_peers_hold_its_leaving() {
+    let mut cluster = anchored();
+    let standby = empty_twin(&mut cluster);
     cluster.leave_anchor(0);
-    cluster.tell(0, 1..4, Request::Tenure(signed));
-    cluster.run(1_000);
-    farewell
+    cluster.wipe(0);
+    assert!(!cluster.may_enrol(0));
+    cluster.cut(0, 1);
+    cluster.say_farewell(0);
+    assert!(!cluster.may_enrol(0));
+
+    cluster.heal();
+    cluster.say_farewell(0);
+    assert!(cluster.may_enrol(0));
+    cluster.anchor(0);
+    the_move_bars(&mut cluster, standby);
+}
+
+/// Bug Z1991. Peers hear of the copy before the leaving, or after it. Each other key has two tenures, which fills their answers.
+#[test]
+fn a_copys_tenure_erases_no_leaving() {
+    for is_before in [true, false] {
+        let mut cluster = anchored();
+        let standby = empty_twin(&mut cluster);
+        for peer in 1..4 {
+            cluster.say_farewell(peer);
+            cluster.anchor(peer);
+            cluster.start(peer);
+            joins(&mut cluster, peer);
+        }
+        cluster.crash(0);
+        for is_copy in [is_before, !is_before] {
+            if is_copy {
+                cluster.tell(0, 1..4, Request::Tenure(unanchored_tenure(&cluster, 0)));
+                cluster.run(5_000);
+            } else {
+                cluster.say_farewell(0);
+            }
+        }
+        cluster.anchor(0);
+        cluster.start(0);
+        assert!(
+            !cluster.run_until(40_000, |it| it.is_voting(0)),
+            "the copy is forgotten"
+        );
+        cluster.vouch_alone(0, 0);
+        the_move_bars(&mut cluster, standby);
+    }
 }
 
 /// Bug Z1717. The second enrolment reaches no peer.
@@ -150,7 +224,7 @@ fn the_clock_at_an_enrolment_neither_lifts_a_bar_nor_brings_one() {
         let mut cluster = honest_cluster();
         enrol(&mut cluster);
         let standby = empty_twin(&mut cluster);
-        say_farewell(&mut cluster);
+        cluster.say_farewell(0);
         enrol(&mut cluster);
 
         cluster.crash(0);
@@ -166,7 +240,7 @@ fn the_clock_at_an_enrolment_neither_lifts_a_bar_nor_brings_one() {
 fn an_enrolment_clears_the_farewell_before_it() {
     let mut cluster = anchored();
     cluster.run(1_000);
-    let farewell = say_farewell(&mut cluster);
+    let farewell = cluster.say_farewell(0);
     cluster.anchor(0);
     cluster.start(0);
     joins(&mut cluster, 0);
@@ -445,7 +519,7 @@ fn unanchored_tenure(cluster: &Cluster, attested: u64) -> Signed<Tenure> {
 fn the_first_recovery_after_a_leaving_fences_off_a_later_standby() {
     let mut cluster = anchored();
     cluster.run(10_000);
-    let farewell = say_farewell(&mut cluster);
+    let farewell = cluster.say_farewell(0);
     cluster.start(0);
     let own = |it: &Cluster| it.validator(0).safety().tenure_of(0).unwrap();
     assert!(cluster.run_until(60_000, |it| it.is_running(0) && !own(it).is_anchored));
@@ -473,7 +547,7 @@ fn the_first_recovery_after_a_leaving_fences_off_a_later_standby() {
 fn a_word_proves_nothing_about_an_older_builds_key_file() {
     let mut cluster = anchored();
     cluster.run(1_000);
-    say_farewell(&mut cluster);
+    cluster.say_farewell(0);
     cluster.anchor(0);
     cluster.start(0);
     joins(&mut cluster, 0);
