@@ -818,7 +818,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1976](Z1976-information-waits-behind-lists.md) | 2 | On a busy gateway, a flood of long lists held up account information | Fixed |
 | [Z1977](Z1977-the-checks-thaw-races-a-timeout.md) | 3 | The outside check's `thaw` raced a command's timeout | Fixed |
 | [Z1985](Z1985-a-word-covers-a-later-standby.md) | 1 | `lantern trust` covered a standby that began after it | Fixed |
-| [Z1986](Z1986-a-leaving-outranks-a-later-standby.md) | 1 | the first recovery after `anchor leave` joins on a stale fence | Open |
+| [Z1986](Z1986-a-leaving-outranks-a-later-standby.md) | 1 | the first recovery after `anchor leave` joins on a stale fence | Fixed |
 | [Z1987](Z1987-a-key-file-for-an-anchor-that.md) | 1 | A key file for an anchor that the validator never started on is never barred: two receipts | Fixed |
 | [Z1988](Z1988-a-leaving-that-reached-no-peer-is.md) | 1 | A leaving that reached no peer is never told if the store enrols again, so the old key file votes: two receipts | Fixed |
 | [Z1989](Z1989-a-word-lifts-an-old-files-bar.md) | 1 | `lantern trust` lifted the bar on an older build's stale key file | Fixed |

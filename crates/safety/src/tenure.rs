@@ -85,6 +85,8 @@ pub(crate) struct Tenancy {
     known: BTreeMap<ValidatorId, Signed<Tenure>>,
     /// The greatest that peers have shown in our name.
     shown: Option<Tenure>,
+    /// The one of those that a process with no anchor signed last. After a leaving, an earlier one may outrank it.
+    latest_shown: Option<Tenure>,
     /// The fence for which this process signed its own.
     signed_for: Option<WallTime>,
     /// Whether it signed that before peers had told the time, and so must sign again.
@@ -175,11 +177,6 @@ impl Safety {
         (self.tenancy.known.get(&validator)).map(|signed| signed.statement)
     }
 
-    /// One that another process signed with our key, and that outranks this log's.
-    pub(crate) fn rival_tenure(&self) -> Option<Tenure> {
-        (self.tenancy.shown).filter(|&shown| Some(shown) > self.tenure_of(self.me))
-    }
-
     fn greatest_tenure(&self) -> Tenure {
         (self.tenancy.shown.max(self.tenure_of(self.me))).unwrap_or_default()
     }
@@ -244,7 +241,10 @@ impl Safety {
             return None;
         }
         if self.needs_tenure() || (self.tenancy.is_undated && now.is_some()) {
-            let (fence, last) = (self.fence_to_request(), self.greatest_tenure());
+            let (fence, mut last) = (self.fence_to_request(), self.greatest_tenure());
+            last.since = last
+                .since
+                .max(self.tenancy.latest_shown.unwrap_or_default().since);
             let is_anchored = self.wal.is_anchored();
             // A liar could keep one from a fast clock, and pass it off as a successor's later. A standby that reaches too few
             // peers to tell signs one with no date and no fence, which any later process's outranks.
@@ -447,6 +447,9 @@ impl Safety {
             if signer == self.me {
                 (ours, self.tenancy.shown) = (ours.max(tenure), self.tenancy.shown.max(tenure));
                 self.tenancy.past.note(signed.statement);
+                if self.is_latest_shown(signed.statement) {
+                    self.tenancy.latest_shown = tenure;
+                }
             } else {
                 theirs = theirs.max(tenure.filter(|_| signer == peer));
                 self.learn_tenure(signed);

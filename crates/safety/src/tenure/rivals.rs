@@ -4,6 +4,7 @@
 //!    start on its operator's word. That tenure is dated by the word, and joining uses the word up.
 //! 2. No two processes with no anchor sign the same tenure, since each puts a number of its own in it.
 //! 3. One that has joined never signs again without a new fence. If it is shown a greater tenure, it stops voting.
+//!    With no anchor, a later one counts as greater: the first tenure after a leaving outranks even those that come after it.
 //! 4. A fence that has passed does not cover what a rival has signed since. So no tenure is the first for such a fence, or outranks
 //!    a rival's with it.
 //!
@@ -26,16 +27,42 @@ pub(super) struct Word {
 }
 
 impl Safety {
-    /// Takes only the greatest tenure in our own name from a peer's `answer`. Returns whether that peer says that there is a rival.
+    /// Takes only the greatest and the latest tenure in our own name from a peer's `answer`. Returns whether that peer says that there is a rival.
     pub fn look_for_rival(&mut self, answer: &Tenures) -> bool {
-        let ours = answer.held.iter().filter(|it| it.signer == self.me);
-        let Some(signed) = ours.max_by_key(|it| it.statement) else {
-            return false;
-        };
-        if signed.statement > self.greatest_tenure() && signed.verify(&self.network).is_ok() {
+        let me = self.me;
+        let ours = || answer.held.iter().filter(|it| it.signer == me);
+        if let Some(signed) = ours().max_by_key(|it| it.statement)
+            && signed.statement > self.greatest_tenure()
+            && signed.verify(&self.network).is_ok()
+        {
             self.tenancy.shown = Some(signed.statement);
         }
-        self.later_rival() == Some(signed.statement)
+        let later = ours().filter(|it| self.is_latest_shown(it.statement));
+        if let Some(signed) = later.max_by_key(|it| it.statement.since)
+            && signed.verify(&self.network).is_ok()
+        {
+            self.tenancy.latest_shown = Some(signed.statement);
+        }
+        let rival = self.later_rival();
+        ours().any(|it| Some(it.statement) == rival)
+    }
+
+    pub(super) fn is_latest_shown(&self, shown: Tenure) -> bool {
+        let is_a_twins = !self.wal.is_anchored() && !shown.is_anchored && !shown.is_farewell();
+        is_a_twins && shown.since > self.tenancy.latest_shown.unwrap_or_default().since
+    }
+
+    /// Those that another process signed with our key, and that outrank this log's or are later.
+    fn rival_tenures(&self) -> impl Iterator<Item = Tenure> {
+        let own = self.tenure_of(self.me);
+        let greater = self.tenancy.shown.filter(|&it| Some(it) > own);
+        let later =
+            (self.tenancy.latest_shown).filter(|it| it.since > own.unwrap_or_default().since);
+        greater.into_iter().chain(later)
+    }
+
+    pub(crate) fn rival_tenure(&self) -> Option<Tenure> {
+        self.rival_tenures().next()
     }
 
     /// A tenure that it has been shown, and that its last recovery did not make up for.
@@ -43,11 +70,12 @@ impl Safety {
         // An older build recovered with no tenure. An incarnation is the lesser guide, since it may be from a fast clock.
         let recovered_at = self.position().incarnation.min(self.fence().0);
         let has_tenure = self.tenure_of(self.me).is_some();
-        self.rival_tenure()
+        self.rival_tenures()
             .filter(|&it| match self.wal.is_anchored() {
                 true => self.is_successor(it),
                 false => has_tenure || it.attested.max(it.since) > recovered_at,
             })
+            .max_by_key(|it| it.since)
     }
 
     /// This start follows `lantern trust`, which ran at that time.

@@ -515,31 +515,45 @@ fn unanchored_tenure(cluster: &Cluster, attested: u64) -> Signed<Tenure> {
 
 /// Bug Z1986. It is cut off between signing its tenure and telling that, and a standby takes over.
 #[test]
-#[should_panic(expected = "its fence is stale")]
 fn the_first_recovery_after_a_leaving_fences_off_a_later_standby() {
-    let mut cluster = anchored();
-    cluster.run(10_000);
-    let farewell = cluster.say_farewell(0);
-    cluster.start(0);
-    let own = |it: &Cluster| it.validator(0).safety().tenure_of(0).unwrap();
-    assert!(cluster.run_until(60_000, |it| it.is_running(0) && !own(it).is_anchored));
-    cluster.isolate(0);
-    cluster.run(20_000);
-    let standbys = unanchored_tenure(&cluster, farewell.attested);
-    let standby = cluster.add_twin(0);
-    cluster.crash(standby);
-    cluster.tell(standby, 1..4, Request::Tenure(standbys.clone()));
-    cluster.run(20_000);
-    assert_eq!(
-        cluster.validator(1).safety().tenure_of(0),
-        Some(standbys.statement)
-    );
+    for is_killed in [false, true] {
+        let mut cluster = anchored();
+        cluster.run(10_000);
+        let farewell = cluster.say_farewell(0);
+        cluster.start(0);
+        let own = |it: &Cluster| it.validator(0).safety().tenure_of(0).unwrap();
+        assert!(cluster.run_until(60_000, |it| it.is_running(0) && !own(it).is_anchored));
+        cluster.isolate(0);
+        cluster.run(20_000);
+        let standbys = unanchored_tenure(&cluster, farewell.attested);
+        let standby = cluster.add_twin(0);
+        cluster.crash(standby);
+        cluster.tell(standby, 1..4, Request::Tenure(standbys.clone()));
+        cluster.run(20_000);
+        assert_eq!(
+            cluster.validator(1).safety().tenure_of(0),
+            Some(standbys.statement)
+        );
 
-    let last_vote = cluster.time(0).wall;
-    cluster.heal();
-    joins(&mut cluster, 0);
-    assert!(own(&cluster).since > last_vote, "its fence is stale");
-    bob_pays(&mut cluster, HONEST);
+        let last_vote = cluster.time(0).wall;
+        cluster.heal();
+        if !is_killed {
+            // To sign again would not do, since the standby may vote before peers hear of that.
+            assert!(
+                cluster.run_until(10_000, |it| it.has_yielded(0)),
+                "it goes on"
+            );
+        }
+        cluster.crash(0);
+        cluster.start(0);
+        joins(&mut cluster, 0);
+        assert!(
+            cluster.validator(0).safety().fence().0 > last_vote,
+            "its fence is stale"
+        );
+        assert!(own(&cluster).since > last_vote);
+        bob_pays(&mut cluster, HONEST);
+    }
 }
 
 /// Bug Z1989. The store has joined with the second anchor, and the key file does not say that it is for that one.
