@@ -215,8 +215,7 @@ impl OwnPast {
         });
         let last = logged.iter().rfind(|it| !matches!(it, Record::Tenures(_)));
         Self {
-            // A key file that has left may be given a store from before that.
-            is_enrolled: matches!(last, Some(Record::Anchor(_))) && files.least_leaving == 0,
+            is_enrolled: matches!(last, Some(Record::Anchor(_))),
             leaving: last_leaving(files.identity.me, logged, None).max(files.least_leaving),
         }
     }
