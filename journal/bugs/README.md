@@ -683,7 +683,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1422](Z1422-restore-unpays-a-counter-sale.md) | 1 | A restore took back sales that a till had made | Fixed |
 | [Z1423](Z1423-restore-credits-a-refunded-deposit.md) | 2 | A restore credited a deposit that had been refunded | Fixed |
 | [Z1424](Z1424-small-late-payment-is-kept.md) | 3 | `refund_late` kept a small payment that was no dust | Fixed |
-| [Z1425](Z1425-beaten-row-paid-again-after-a-restore.md) | 2 | a beaten row that was paid under a new id was paid again after a restore | Fixed, but for Z2016 |
+| [Z1425](Z1425-beaten-row-paid-again-after-a-restore.md) | 2 | a beaten row that was paid under a new id was paid again after a restore | Fixed |
 | [Z1426](Z1426-no-deposits-after-a-lost-machine.md) | 2 | Wallets refused every deposit link after a lost machine | Fixed |
 | [Z1427](Z1427-no-sale-at-an-offline-counter.md) | 2 | the browser wallet could not pay at a counter whose shop had no connection | Fixed |
 | [Z1428](Z1428-refunded-invoice-turns-paid.md) | 2 | After a lost machine, a refunded invoice turned `paid` | Fixed |
@@ -725,7 +725,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1655](Z1655-one-word-covers-unnamed-rows.md) | 2 | a payout named only the first row that was paid apart | Fixed |
 | [Z1656](Z1656-void-rows-skip-the-check.md) | 2 | a payout whose rows turned out void paid again one that was paid apart | Fixed |
 | [Z1657](Z1657-paid-before-is-ignored.md) | 3 | `pay --reference` advised `--paid-before`, and ignored it | Fixed |
-| [Z1658](Z1658-offline-folder-trusts-a-beaten-row.md) | 2 | `lantern sign` paid an order again after its folder had lost a slot | Fixed, but for Z2017 |
+| [Z1658](Z1658-offline-folder-trusts-a-beaten-row.md) | 2 | `lantern sign` paid an order again after its folder had lost a slot | Fixed |
 | [Z1659](Z1659-hsm-payout-cannot-resume.md) | 2 | after the upgrade, an HSM's long payout could not be resumed | Fixed |
 | [Z1660](Z1660-upgrade-takes-a-deposit-for-an-order.md) | 2 | the upgrade took a payment that was cancelled too late for a link | Fixed |
 | [Z1661](Z1661-hsm-folder-is-stuck.md) | 2 | after the upgrade, a paid row with no seal stopped an HSM's folder | Fixed |
@@ -783,7 +783,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1827](Z1827-a-failed-set-up-cannot-be-repeated.md) | 3 | after a disk fault, `wallet create` and `merchant init` could not be repeated | Fixed |
 | [Z1828](Z1828-one-bad-page-hid-a-payment.md) | 2 | After one bad page from an indexer, the service never got that payment from it | Fixed |
 | [Z1829](Z1829-a-joined-folder-is-refused.md) | 2 | Python and the merchant service refused the folder that `lantern join` makes | Fixed |
-| [Z1830](Z1830-a-skipped-lane-leaves-money.md) | 2 | an opening that skipped a lane left a given-up transfer payable | Fixed, but for Z2018 |
+| [Z1830](Z1830-a-skipped-lane-leaves-money.md) | 2 | an opening that skipped a lane left a given-up transfer payable | Fixed |
 | [Z1831](Z1831-thaw-says-that-it-signed-twice.md) | 3 | `thaw --lost-device` called a poor account frozen | Fixed |
 | [Z1832](Z1832-paid-in-time-and-refunded-as-late.md) | 2 | A payment that was in time was refunded as late | Fixed |
 | [Z1840](Z1840-a-returned-shard-doubles-payments.md) | 2 | When a shard's volume comes back, statements list its payments twice | Fixed |
@@ -830,10 +830,10 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2003](Z2003-a-restarted-gateway-passes-the-rival-of.md) | 2 | A restarted gateway passes the rival of a locked transfer to its sibling, unchecked, and the account freezes | Fixed |
 | [Z2004](Z2004-a-later-sequence-that-arrives-first-lets.md) | 2 | A later sequence that arrives first lets a rival past a restarted gateway's check, and the account freezes | Fixed |
 | [Z2015](Z2015-one-approved-withdrawal-of-less-than-the.md) | 1 | One approved withdrawal of less than the reserve stops all of an exchange's payouts | Fixed |
-| [Z2016](Z2016-after-a-restore-the-second-run-of.md) | 2 | After a restore, the second run of the same job pays a beaten id again | Open |
-| [Z2017](Z2017-lantern-sign-still-pays-an-order-twice.md) | 2 | `lantern sign` still pays an order twice, if the folder has receipts for 16 older unshown slots | Open |
-| [Z2018](Z2018-a-given-up-transfer-is-still-paid.md) | 3 | A given-up transfer is still paid, if the skipped lane's opening was signed and lost | Open |
 | [Z2019](Z2019-refund-late-still-returns-money-that-was.md) | 3 | `refund_late` still returns money that was paid in time, if the shop cancels the overdue invoice | Fixed |
+| [Z2016](Z2016-after-a-restore-the-second-run-of.md) | 2 | After a restore, the second run of the same job pays a beaten id again | Fixed |
+| [Z2017](Z2017-lantern-sign-still-pays-an-order-twice.md) | 2 | `lantern sign` still pays an order twice, if the folder has receipts for 16 older unshown slots | Fixed |
+| [Z2018](Z2018-a-given-up-transfer-is-still-paid.md) | 3 | A given-up transfer is still paid, if the skipped lane's opening was signed and lost | Fixed |
 | [Z2020](Z2020-more-expired-links-are-paid-with-no.md) | 3 | More expired links are paid, with no reference | Open |
 | [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Open |
 | [Z2022](Z2022-a-returned-withdrawal-that-was-refunded-is.md) | 2 | A returned withdrawal that was refunded is credited to its customer too | Fixed |

@@ -1,6 +1,6 @@
 # Z1425: a beaten row that was paid under a new id was paid again after a restore
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed, but for Z2016.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester of `d4ce3c25`.
 
@@ -12,7 +12,7 @@
 
 To let a beaten id be paid under its own name would not mend histories that exist. Nor would a marker in the history. Neither was built.
 
-**Cost.** It is a large one. After a restore, or beside a second device, each new id that repeats an old recipient and amount needs `--not-paid-before`, as next month's wages do. That lasts until the old id is repeated in this folder. A stamped payment scans the outbox once more.
+**Cost.** It is a large one. After a restore, or beside a second device, each new id that repeats an old recipient and amount needs `--not-paid-before`, as next month's wages do. A stamped payment scans the outbox once more.
 
 **Test.** `a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore`, in `crates/client/tests/sdk/once.rs`.
 

@@ -1,6 +1,6 @@
 # Z1658: `lantern sign` paid an order again after its folder had lost a slot
 
-> 2027-01-09, `1471fa41`. Rank 2. **Fixed, but for Z2017.**
+> 2027-01-09, `1471fa41`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester of `1471fa41`.
 

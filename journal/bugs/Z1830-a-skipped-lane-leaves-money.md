@@ -1,6 +1,6 @@
 # Z1830: an opening that skipped a lane left a given-up transfer payable
 
-> 2027-01-09, `8c27150a`. Rank 2. **Fixed, but for Z2018.**
+> 2027-01-09, `8c27150a`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester of `8c27150a`.
 

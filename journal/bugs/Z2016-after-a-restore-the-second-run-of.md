@@ -1,6 +1,6 @@
 # Z2016: After a restore, the second run of the same job pays a beaten id again
 
-> 2027-01-09, `8c27150a`. Rank 2. **Open.**
+> 2027-01-09, `8c27150a`. Rank 2. **Fixed.**
 
 A model found it, while testing the fixes that followed `8c27150a`. This is its report, with that code's line numbers.
 
@@ -12,4 +12,10 @@ A model found it, while testing the fixes that followed `8c27150a`. This is its 
 - **Cause:** `check_renamed` looks only at unnamed transfers. Repeating `march-again` names its transfer, which says nothing of whether it stood in for `march`.
 - **Before:** by Z1425, it pays in the first run. **Control:** the first run.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/wallets/z2016_second_run_pays_a_beaten_id.py) shows it. CI does not play that.
+**Fix.** `check_renamed` counts every transfer from elsewhere, whether or not its id is known. To remember which ids were refused would not stop a job that runs them in the other order, whose history is that of two months' wages.
+Two twins are mended with it: a payment with its own reference, once `--paid-before` has named its stand-in, and a list in order that holds the beaten row above its stand-in.
+
+**Cost.** Repeating the old id no longer ends the doubt. So a new id that repeats what another folder once paid needs `--not-paid-before` every time.
+A folder still takes two ids that it signed itself for two payments, so retire a beaten id on every device. TypeScript has no ids.
+
+**Test.** Those marked Z2016, in `crates/client/tests/sdk/once.rs`.

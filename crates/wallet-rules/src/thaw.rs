@@ -94,6 +94,11 @@ impl Rules {
             .least_base(self.reserve, lane, known.iter())
     }
 
+    /// The highest lane that a wallet opens from `row`.
+    pub fn farthest_lane(&self, row: &Row) -> u16 {
+        self.account(row).farthest_lane(BASE_DEPTH)
+    }
+
     /// The first lane that no known opening has used, at the least base.
     pub fn open(&self, row: &Row, known: &Known, wish: Wish) -> Step {
         match (self.account(row)).next_opening(self.reserve, BASE_DEPTH, known.iter()) {

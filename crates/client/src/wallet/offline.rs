@@ -20,7 +20,7 @@ use lantern_protocol::{
 };
 use lantern_wallet_rules::{Asked, Row, Till};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, path::Path};
+use std::{collections::BTreeSet, ops::Range, path::Path};
 
 const PASSED: Error = Error::BadDraft("the draft is for a slot that this wallet has passed");
 
@@ -37,9 +37,12 @@ pub struct Draft {
     /// What calls for it, if it is an opening or a refund.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     thaw: Option<thaw::Grounds>,
-    /// The slots that pay the same, or may. This needs no proof, since it can only make a wallet ask.
+    /// The slots that pay the same. This needs no proof, since it can only make a wallet ask.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     alike: BTreeSet<u64>,
+    /// The slots that nobody showed, if one of them may pay the same. Nor does this need a proof.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    unshown: Vec<Range<u64>>,
 }
 
 /// Only a read that names a lane shows the next slot of an account that has thawed.
@@ -107,10 +110,11 @@ impl Client {
             proof,
             thaw: None,
             alike: BTreeSet::new(),
+            unshown: Vec::new(),
         };
         let counters = draft.check(self.network())?;
         let debited = draft.debited(self.network(), &counters);
-        draft.alike = history::alike(self, &draft.transfer, debited).await;
+        history::note_alike(self, &mut draft, debited).await;
         Ok(draft)
     }
 }

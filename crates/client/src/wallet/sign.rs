@@ -119,7 +119,7 @@ impl Wallet {
             check_new(&books, asker, &new, word_ends)?;
             // A list in order is judged as a whole, since it may have begun.
             if !is_in_order {
-                check_renamed(&books, asker.sender, &new, word_ends)?;
+                check_renamed(&books, asker.sender, &payments, word_ends)?;
             }
             let needed = new.iter().map(|payment| u128::from(payment.amount)).sum();
             let mut tally = books.tally()?.unwrap_or_default();

@@ -4,14 +4,14 @@
 //! that was paid, and nobody is paid more than it says. A review checks the places that the file has. This checks the rest.
 
 use super::{
-    Payment, Sent, Wallet,
+    Fate, Payment, Sent, Wallet,
     outbox::Transaction,
     paid::{Unnamed, lookup, unsigned},
     spelling::{Search, folded, is_blank, search},
 };
 use crate::{Error, UnpaidRows};
 use lantern_protocol::{Address, Reference};
-use lantern_wallet_rules::{Asked, Likeness, calls_off, stamp};
+use lantern_wallet_rules::{Asked, Earlier, Likeness, calls_off, order_of, stamp};
 use std::collections::{HashMap, HashSet};
 
 const PAYOUT: &str = "payout/";
@@ -107,7 +107,18 @@ impl Wallet {
             let freed = books.freed()?;
             for (payment, row) in rows.iter().zip(1..) {
                 match (lookup(&books, payment)?, &payment.key) {
-                    (Some(sent), _) => slots.extend([sent.signed.transfer.sequence]),
+                    (Some(sent), _) => {
+                        let sequence = sent.signed.transfer.sequence;
+                        slots.insert(sequence);
+                        // The folder that signed this row left its like above unpaid, so this may stand in for that.
+                        if let Some(above) = unpaid.get_mut(&(payment.recipient, payment.amount))
+                            && sequence >= first.max(1)
+                            && sent.fate == Fate::Confirmed
+                            && !books.is_own(sequence)?
+                        {
+                            above.sequences.push(sequence);
+                        }
+                    }
                     (None, Some(key)) => {
                         slots.extend(freed.get(key));
                         unpaid
@@ -173,30 +184,44 @@ impl Wallet {
     }
 }
 
-/// Fails if another folder may have paid one of `new` under another id, from the slot `first` on.
+/// Fails if another folder may have paid one of `payments` that is unsigned under another id, from the slot `first` on.
 ///
-/// Its own id may have been beaten or cancelled there, which leaves nothing in the history but a used slot. And a stamp
-/// does not say whose it is.
+/// Its own id may have been beaten or cancelled there, which leaves nothing in the history but a used slot. So even a
+/// transfer whose id is known may have stood in for it.
 pub(super) fn check_renamed(
     books: &Transaction<'_>,
     sender: Address,
-    new: &[Payment],
+    payments: &[Payment],
     first: u64,
 ) -> Result<(), Error> {
-    let is_stamped =
-        |it: &&Payment| (it.key.as_ref()).is_some_and(|key| it.reference == stamp(sender, key));
-    let stamped = new.iter().filter(is_stamped);
-    let asked: HashSet<_> = stamped.map(|it| (it.recipient, it.amount)).collect();
+    let (mut stamped, mut others) = (HashSet::new(), HashSet::new());
+    for it in unsigned(books, payments)? {
+        match it.key.filter(|key| order_of(key).is_none()) {
+            Some(id) if it.reference == stamp(sender, &id) => {
+                stamped.insert((it.recipient, it.amount))
+            }
+            Some(_) => others.insert((it.recipient, it.amount, it.reference)),
+            None => continue,
+        };
+    }
     let slots = first.max(1)..i64::MAX as u64;
-    if asked.is_empty() || slots.is_empty() {
+    if (stamped.is_empty() && others.is_empty()) || slots.is_empty() {
         return Ok(());
     }
-    let live = books.unnamed(slots)?.into_iter().filter(|it| !it.is_dead);
-    live.map(|it| it.transfer)
-        .rfind(|it| {
-            it.reference != Reference::default() && asked.contains(&(it.recipient, it.amount))
-        })
-        .map_or(Ok(()), |it| Err(Error::MayBeRenamed(it.sequence)))
+
+    let listed: HashSet<_> = payments.iter().flat_map(|it| &it.key).collect();
+    let may_stand_in = |Earlier {
+                            transfer: it, key, ..
+                        }: &Earlier| {
+        // With no stamp to go by, a review has matched the list with its own transfers, and with those that have no id.
+        let has_another_id =
+            (key.as_ref()).is_some_and(|key| order_of(key).is_none() && !listed.contains(key));
+        (it.reference != Reference::default() && stamped.contains(&(it.recipient, it.amount)))
+            || (has_another_id && others.contains(&(it.recipient, it.amount, it.reference)))
+    };
+    (books.signed_elsewhere(slots)?.iter())
+        .rfind(|it| !it.is_dead && may_stand_in(it))
+        .map_or(Ok(()), |it| Err(Error::MayBeRenamed(it.transfer.sequence)))
 }
 
 /// Fails if `key` would begin a payout that this folder has under another spelling.

@@ -336,7 +336,7 @@ async fn a_queued_payment_with_no_key_is_held_back_while_an_earlier_slot_has_no_
     assert_eq!(times_paid(&scene, 100), 2);
 }
 
-/// Bug Z1425.
+/// Bugs Z1425 and Z2016.
 #[tokio::test]
 async fn a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore() {
     let scene = Scene::new();
@@ -352,12 +352,43 @@ async fn a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore() {
         let listed = wallet.pay_all(&[rent("rent")], drop).await;
         assert_eq!(listed.expect_err("it paid again").code(), "unsure");
     }
+    restored.pay(rent("rent again")).await.unwrap();
+    let again = restored.pay(rent("rent")).await;
+    assert_eq!(again.expect_err("the second run paid").code(), "unsure");
+    for wallet in [restored.clone(), restored.in_order()] {
+        let both = [rent("rent"), rent("rent again")];
+        let listed = wallet.pay_all(&both, drop).await;
+        assert_eq!(listed.expect_err("the list paid").code(), "unsure");
+    }
     assert_eq!(times_paid(&scene, 100), 1);
 
     let tea = payment(30, "tea").stamped(first.address());
     restored.pay(tea).await.unwrap();
     restored.not_paid_before().pay(rent("May")).await.unwrap();
     assert_eq!([30, 100].map(|it| times_paid(&scene, it)), [1, 2]);
+}
+
+/// Bug Z2016.
+#[tokio::test]
+async fn a_reference_that_is_taken_for_one_id_may_still_have_paid_a_beaten_one() {
+    let scene = Scene::new();
+    let (first, _folder) = scene.restore().await;
+    let (beaten, again) = (bill(100, Some("bill")), [bill(100, Some("bill again"))]);
+    scene.fake.ledger().rivals = vec![scene.elsewhere(0, 20).transfer];
+    assert_eq!(
+        first.pay(beaten.clone()).await.unwrap_err().code(),
+        "beaten"
+    );
+    first.pay_all(&again, drop).await.unwrap();
+
+    let restored = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+    let review = restored.review(&again).await.unwrap();
+    restored.take_as_paid(&again, &review).await.unwrap();
+    let refused = restored.pay(beaten).await.expect_err("it paid again");
+    assert_eq!(refused.code(), "unsure");
+    let next = bill(100, Some("May"));
+    restored.not_paid_before().pay(next).await.unwrap();
+    assert_eq!(times_paid(&scene, 100), 2);
 }
 
 /// Bug Z1431.
@@ -455,6 +486,27 @@ async fn an_offline_folder_notices_winners_of_the_same_sum_that_nobody_shows() {
     scene.fake.ledger().pruned = true;
     let signed = sign_offline(&scene, &wallet).await;
     assert!(matches!(signed, Err(Error::BadDraft(_))));
+}
+
+/// Bug Z2017.
+#[tokio::test]
+async fn an_offline_folder_notices_a_winner_behind_many_slots_that_nobody_shows() {
+    for is_beaten in [false, true] {
+        let scene = Scene::new();
+        let wallet = scene.open(&[Honest]).await;
+        let online = Vec::from_iter((0..17).map(|row| payment(20, &row.to_string())));
+        wallet.pay_all(&online, drop).await.unwrap();
+        if is_beaten {
+            wallet.sign(&[payment(100, "tea")]).await.unwrap();
+            let (other, _folder) = scene.restore().await;
+            other.not_paid_before().pay(order(100)).await.unwrap();
+        }
+        scene.fake.ledger().pruned = true;
+        match sign_offline(&scene, &wallet).await {
+            Ok(_) => assert!(!is_beaten, "it signed the order again"),
+            Err(error) => assert!(is_beaten && matches!(error, Error::BadDraft(_)), "{error}"),
+        }
+    }
 }
 
 #[tokio::test]

@@ -313,6 +313,22 @@ async fn an_offline_folder_skips_only_a_lane_that_has_been_tried() {
     }
 }
 
+/// Bug Z2018.
+#[tokio::test]
+async fn an_opening_leaves_only_the_reserve_behind_if_the_one_before_it_was_lost() {
+    let scene = Scene::thawing();
+    let client = scene.fake.client(&[Honest]).await;
+    let mut cold = OfflineWallet::open(scene.folder.path(), scene.fake.network.clone()).unwrap();
+    for lane in [1, 2] {
+        let draft = client.draft_thaw(scene.fake.sender, Some(lane)).await;
+        let opening = cold.sign(&draft.unwrap().unwrap(), "").unwrap().transfer;
+        assert_eq!(opening.lane().number, lane);
+        assert_eq!(opening.base(), Some(RESERVE.into()));
+    }
+    let too_far = client.draft_thaw(scene.fake.sender, Some(100)).await;
+    assert!(matches!(too_far, Err(Error::BadDraft(_))));
+}
+
 /// Bug Z1831.
 #[tokio::test]
 async fn an_account_that_cannot_afford_a_lane_is_not_called_frozen() {

@@ -14,22 +14,20 @@ use lantern_protocol::{
     history::{Direction, MAX_LIMIT, Order, Search},
 };
 use lantern_wallet_rules::{Asked, PATIENCE};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, iter, ops::Range};
 use tokio::time::timeout;
 
-/// The slots of its lane that pay the same as `transfer`, or may, if it has a reference. The account has been `debited` so
+/// Notes in `draft` the slots of its lane that pay the same, or may, if it has a reference. The account has been `debited` so
 /// much before it.
-pub(super) async fn alike(client: &Client, transfer: &Transfer, debited: u128) -> BTreeSet<u64> {
+pub(super) async fn note_alike(client: &Client, draft: &mut Draft, debited: u128) {
+    let transfer = &draft.transfer;
     if transfer.reference == Reference::default() {
-        return BTreeSet::new();
+        return;
     }
     let slots = transfer.lane().first()..transfer.sequence;
     let shown = shown(client, transfer.sender, slots.clone()).await;
     let same = shown.values().filter(|it| pay_the_same(it, transfer));
-    let mut alike: BTreeSet<_> = same.map(|it| it.sequence).collect();
+    draft.alike = same.map(|it| it.sequence).collect();
 
     // The slots that nobody shows have paid the rest, and each of them at least one unit.
     let rest = debited.saturating_sub(shown.values().map(debit).sum());
@@ -39,9 +37,11 @@ pub(super) async fn alike(client: &Client, transfer: &Transfer, debited: u128) -
         unseen => rest >= u128::from(transfer.amount) + u128::from(unseen - 1),
     };
     if may_hide {
-        alike.extend(slots.filter(|it| !shown.contains_key(it)).take(SHORT));
+        let starts = iter::once(slots.start).chain(shown.keys().map(|it| it + 1));
+        let ends = shown.keys().copied().chain([slots.end]);
+        let gaps = starts.zip(ends).map(|(start, end)| start..end);
+        draft.unshown = gaps.filter(|gap| !gap.is_empty()).collect();
     }
-    alike
 }
 
 /// The transfers in these `slots`, by sequence, as far as gateways and indexers prove them in time.
@@ -101,8 +101,10 @@ pub(super) fn check(books: &Transaction<'_>, draft: &Draft, debited: u128) -> Re
     let slots = transfer.lane().first()..transfer.sequence;
     let in_lane = rows.iter().filter(|it| slots.contains(&it.sequence));
     let mut agrees = in_lane.map(debit).sum::<u128>() == debited;
-    for &sequence in draft.alike.range(..transfer.sequence) {
-        agrees &= books.by_sequence(sequence)?.is_some_and(|row| {
+    let unshown = draft.unshown.iter().cloned().flatten();
+    let mut suspects = (draft.alike.range(..transfer.sequence).copied()).chain(unshown);
+    while agrees && let Some(sequence) = suspects.next() {
+        agrees = books.by_sequence(sequence)?.is_some_and(|row| {
             row.fate != Fate::Pending || pay_the_same(&row.signed.transfer, &transfer)
         });
     }

@@ -31,8 +31,8 @@ fn known(shown: &[SignedTransfer]) -> Known {
 }
 
 impl Grounds {
-    /// Fails if `opening` skips a lane above the slot `next` that nobody has tried. Its base would leave room for that lane's
-    /// opening, and a transfer that was given up could be paid from there.
+    /// Fails if `opening` skips a lane above the slot `next` that nobody has tried. Only a few are within reach, so
+    /// none might be left if it failed.
     pub fn check_no_skip(
         &self,
         books: &Transaction<'_>,
@@ -44,7 +44,7 @@ impl Grounds {
         for first in lanes.filter(|&first| first > next) {
             if known.at(first).is_empty() && books.by_sequence(first)?.is_none() {
                 return Err(Error::BadDraft(
-                    "the draft skips a lane, which would leave money behind. Draft the first lane that has not been tried",
+                    "the draft skips a lane. Draft the first lane that has not been tried",
                 ));
             }
         }
@@ -64,7 +64,7 @@ impl Grounds {
         let rules = Rules::new(transfer.sender, network.parameters().reserve);
         let is_right = known.iter().all(|it| it.sender == transfer.sender)
             && match transfer.is_opening() {
-                true => opening(network, &top, known, transfer.lane())? == *transfer,
+                true => opening(network, &top, &known, transfer.lane())? == *transfer,
                 false => agreed_row(network, proof, self.lane)
                     .is_some_and(|row| rules.closed(&row, &known) == Closed::Refund(*transfer)),
             };
@@ -74,8 +74,9 @@ impl Grounds {
     }
 }
 
-/// The opening of the first free lane from `least` on. Those that it skips count as tried.
-fn opening(network: &Network, top: &Row, mut known: Known, least: Lane) -> Result<Transfer, Error> {
+/// The opening of the first free lane from `least` on. It leaves no room for an opening that is not `known`, since a transfer
+/// that was given up could be paid from there.
+fn opening(network: &Network, top: &Row, known: &Known, least: Lane) -> Result<Transfer, Error> {
     let rules = Rules::new(least.owner, network.parameters().reserve);
     let wish = Wish {
         own: None,
@@ -83,19 +84,14 @@ fn opening(network: &Network, top: &Row, mut known: Known, least: Lane) -> Resul
         wants_lane: true,
         consents: true,
     };
-    loop {
-        match rules.open(top, &known, wish) {
-            Step::Open(opening) if opening.lane() >= least => return Ok(opening),
-            Step::Open(skipped) => known.insert(skipped),
-            Step::Unfunded { lacking } => {
-                return Err(lane_unfunded(network, rules.spare(top), lacking));
-            }
-            _ => {
-                return Err(Error::BadDraft(
-                    "no lane can be opened so far above the account's own",
-                ));
-            }
+    match rules.open(top, known, wish) {
+        Step::Open(first) if least.number <= rules.farthest_lane(top) => {
+            Ok(Transfer::opening(first.lane().max(least), first.weight()))
         }
+        Step::Unfunded { lacking } => Err(lane_unfunded(network, rules.spare(top), lacking)),
+        _ => Err(Error::BadDraft(
+            "no lane can be opened so far above the account's own",
+        )),
     }
 }
 
@@ -122,7 +118,7 @@ impl Client {
                 Some(lane) => Step::Open(opening(
                     self.network(),
                     &top,
-                    known.clone(),
+                    &known,
                     owner.lane(lane.min(Lane::HIGHEST)),
                 )?),
                 None => rules.step_after(&top, &known, Wish::default(), tried.last().copied()),
@@ -146,11 +142,12 @@ impl Client {
                     return Err(Error::Stuck(why, None));
                 }
                 Step::Unfunded { .. } | Step::NoLane => {
-                    opening(self.network(), &top, known, owner.lane(0))?
+                    opening(self.network(), &top, &known, owner.lane(0))?
                 }
             };
             return Ok(Some(Draft {
                 alike: Default::default(),
+                unshown: Vec::new(),
                 transfer,
                 nonce: query.nonce,
                 proof: Proof::Lanes(proof),
@@ -180,6 +177,7 @@ impl Client {
                 let query = new_query(transfer.lane());
                 let draft = Draft {
                     alike: Default::default(),
+                    unshown: Vec::new(),
                     transfer,
                     nonce: query.nonce,
                     proof: Proof::Lanes(self.prove_lane(query).await?.1),

@@ -66,11 +66,20 @@ impl Transaction<'_> {
     /// The transfers in these slots that were signed elsewhere, and that have no id, in order. Some beat ours. An outbox
     /// of version 7 may have given one an order's key, which does not show what it was signed for.
     pub fn unnamed(&self, sequences: Range<u64>) -> Result<Vec<Earlier>> {
+        self.select_foreign(sequences, false)
+    }
+
+    /// As [`Self::unnamed`], with those that have got their ids back.
+    pub fn signed_elsewhere(&self, sequences: Range<u64>) -> Result<Vec<Earlier>> {
+        self.select_foreign(sequences, true)
+    }
+
+    fn select_foreign(&self, sequences: Range<u64>, with_named: bool) -> Result<Vec<Earlier>> {
         let mut select = self.0.prepare(
             "SELECT bundle, position, signed, fate = 'beaten', fate = 'void',
                  iif(fate = 'beaten', winner_key, key) AS name FROM sent
              WHERE sequence >= ? AND sequence < ? AND (fate = 'beaten' OR signed_elsewhere)
-                 AND (name ISNULL OR name GLOB 'link/*')
+                 AND (? OR name ISNULL OR name GLOB 'link/*')
              ORDER BY sequence",
         )?;
         let mut last = None;
@@ -86,7 +95,7 @@ impl Transaction<'_> {
             })
         };
         select
-            .query_map([sequences.start, sequences.end], earlier)?
+            .query_map(params![sequences.start, sequences.end, with_named], earlier)?
             .collect()
     }
 
