@@ -1,6 +1,6 @@
 # Z1825: a link in capitals lost its terms
 
-> 2027-01-09, `8c27150a`. Rank 3. **Fixed, but for Z2020.**
+> 2027-01-09, `8c27150a`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester of `8c27150a`.
 

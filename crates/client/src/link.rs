@@ -87,6 +87,11 @@ impl PaymentLink {
         for (name, value) in form_urlencoded::parse(query.as_bytes()).into_owned() {
             // A scanner may give capitals, and a web page's source has `&amp;`.
             let name = after(&name, "amp;").unwrap_or(&name).to_ascii_lowercase();
+            // Any other name may be a known one that was garbled, and to ignore that would drop one of the link's terms.
+            let is_plain = |it: char| it.is_ascii_alphanumeric() || "_-.".contains(it);
+            if name.is_empty() || !name.chars().all(is_plain) {
+                return Err(LinkError::Parameter(name.escape_default().to_string()));
+            }
             // A repeated parameter is refused. Otherwise two wallets might take different copies,
             // and read different amounts from one link.
             if parameters.insert(name.clone(), value).is_some() {

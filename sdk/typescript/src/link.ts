@@ -29,6 +29,8 @@ export function parseLink(network: Network, input: string): Link {
   // Left to itself, this drops a second `?`, and Node's misreads letters outside ASCII beside a broken escape.
   const percent = (text: string) => bytesToHex(utf8ToBytes(text)).replace(/../g, "%$&");
   const parameters = new URLSearchParams(`&${query.replace(/[^\0-\x7f]+/g, percent)}`);
+  // Any other name may be a known one that was garbled, and to ignore that would drop one of the link's terms.
+  if ([...parameters].some(([name]) => !/^(amp;)?[\w.-]+$/i.test(name))) throw new LanternError("link");
   const field = (name: string, form: RegExp) => {
     // A scanner may give capitals, and a web page's source has `&amp;`.
     const spelling = new RegExp(`^(amp;)?${name}$`, "i");

@@ -93,7 +93,8 @@ test("a link is found inside a wallet's address, as a browser or a QR code gives
 
 test("odd spellings are read as the Rust SDK reads them", () => {
   const read = (query: string) => parseLink(network, `lantern:${recipient}?${query}`);
-  assert.deepEqual(read("?amount=1&label=Tea\n"), { recipient, label: "Tea" });
+  assert.deepEqual(read("label=Tea\n"), { recipient, label: "Tea" });
+  assert.throws(() => read("?amount=1"), { code: "link" });
   assert.equal(read("label=%C3%A9%20%١20").label, "é %١20");
 });
 
@@ -102,4 +103,12 @@ test("a link keeps its terms in capitals, and as a web page's source has it (Z18
   const text = formatLink(network, link);
   for (const changed of [text.toUpperCase(), text.replaceAll("&", "&amp;")])
     assert.deepEqual(parseLink(network, changed), link);
+});
+
+test("a link in which a name is garbled is refused, and one with an unknown name is read (Z2020)", () => {
+  const link = { recipient, amount: 5n, expires: 1 };
+  const text = formatLink(network, link);
+  for (const mark of ["&#038;", "&#x26;", "&amp;amp;", "&\n", "& ", "&%20", "&\u200b", "&=\n", "&<wbr>"])
+    assert.throws(() => parseLink(network, text.replace("&expires", `${mark}expires`)), { code: "link" });
+  assert.deepEqual(parseLink(network, `${text}&utm_source=mail&x-v1.2&`), link);
 });

@@ -34,6 +34,27 @@ fn a_link_survives_the_round_trip_on_its_own_network_alone() {
         );
     }
 
+    // Bug Z2020.
+    for mark in [
+        "&#038;",
+        "&#x26;",
+        "&amp;amp;",
+        "&\n",
+        "& ",
+        "&%20",
+        "&\u{200b}",
+        "&=\n",
+        "&<wbr>",
+    ] {
+        let read = PaymentLink::parse(
+            &uri.replace("&expires", &format!("{mark}expires")),
+            &network,
+        );
+        assert!(matches!(read, Err(LinkError::Parameter(_))), "{mark:?}");
+    }
+    let tracked = PaymentLink::parse(&format!("{uri}&utm_source=mail&x-v1.2&"), &network);
+    assert_eq!(tracked.as_ref(), Ok(&link));
+
     let other = Network::new(Genesis {
         epoch: 1,
         ..genesis()
@@ -193,7 +214,9 @@ fn odd_spellings_are_read_as_the_typescript_sdk_reads_them() {
         let link = PaymentLink::parse(&link, &network).unwrap();
         (link.amount, link.label.unwrap())
     };
-    assert_eq!(read("?amount=1&label=Tea\n"), (None, "Tea".into()));
+    assert_eq!(read("label=Tea\n"), (None, "Tea".into()));
+    let doubled = PaymentLink::parse(&format!("lantern:{}??amount=1", key(9).address()), &network);
+    assert_eq!(doubled, Err(LinkError::Parameter("?amount".into())));
     assert_eq!(read("label=%C3%A9%20%١20"), (None, "é %١20".into()));
 }
 
