@@ -779,7 +779,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1823](Z1823-a-small-withdrawal-hung.md) | 3 | With no quorum, a withdrawal of less than the reserve hung, and got 503 | Open |
 | [Z1824](Z1824-a-hung-hsm-outlasts-the-timeout.md) | 3 | while its HSM hung, a command ignored its timeout | Fixed |
 | [Z1825](Z1825-a-link-in-capitals.md) | 3 | a link in capitals lost its terms | Fixed |
-| [Z1826](Z1826-more-doubtful-files.md) | 3 | more doubtful payout files were paid | Partly fixed |
+| [Z1826](Z1826-more-doubtful-files.md) | 3 | more doubtful payout files were paid | Fixed |
 | [Z1827](Z1827-a-failed-set-up-cannot-be-repeated.md) | 3 | after a disk fault, `wallet create` and `merchant init` could not be repeated | Fixed |
 | [Z1828](Z1828-one-bad-page-hid-a-payment.md) | 2 | After one bad page from an indexer, the service never got that payment from it | Fixed |
 | [Z1829](Z1829-a-joined-folder-is-refused.md) | 2 | Python and the merchant service refused the folder that `lantern join` makes | Fixed |
@@ -835,5 +835,5 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2017](Z2017-lantern-sign-still-pays-an-order-twice.md) | 2 | `lantern sign` still pays an order twice, if the folder has receipts for 16 older unshown slots | Fixed |
 | [Z2018](Z2018-a-given-up-transfer-is-still-paid.md) | 3 | A given-up transfer is still paid, if the skipped lane's opening was signed and lost | Fixed |
 | [Z2020](Z2020-more-expired-links-are-paid-with-no.md) | 3 | More expired links are paid, with no reference | Fixed |
-| [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Open |
 | [Z2022](Z2022-a-returned-withdrawal-that-was-refunded-is.md) | 2 | A returned withdrawal that was refunded is credited to its customer too | Fixed |
+| [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Fixed |

@@ -1,6 +1,6 @@
 # Z1826: more doubtful payout files were paid
 
-> 2027-01-09, `8c27150a`. Rank 3. **Partly fixed.**
+> 2027-01-09, `8c27150a`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester of `8c27150a`.
 
@@ -12,6 +12,6 @@
 
 **Cost.** Nothing.
 
-**Test.** Those marked Z1826, in `crates/table/src/tests.rs`. The second is expected to fail.
+**Test.** Those marked Z1826, in `crates/table/src/tests.rs`.
 
-**What is left.** `"12"50` is still read, since the library does not show where a quotation ended. A quoted row above the heading is still taken for a title.
+**The second fix.** The library does not show where a quotation ended, so `quotes.rs` watches the text on its way there, and `"12"50` is refused. So is a line above the heading with a number, and an address that is not called the payer's.

@@ -34,12 +34,12 @@ pub enum Kind {
 /// The index of each column that is read.
 pub struct Columns {
     address: usize,
-    amount: usize,
-    reference: Option<usize>,
+    pub amount: usize,
+    pub reference: Option<usize>,
     /// Every cell from this one on must be empty.
     width: usize,
     /// How many cells the heading has, with its empty ones.
-    heading_cells: usize,
+    pub heading_cells: usize,
     kind: Kind,
     /// The others.
     pub ignored: Vec<Ignored>,

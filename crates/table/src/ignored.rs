@@ -1,7 +1,7 @@
 //! Columns that are not read. Each cell there must leave no doubt about who is paid, in what, and for what.
 
 use crate::{
-    columns::{is_a_whole_address, mentions_an_address, plain, words},
+    columns::{is_a_whole_address, mentions_an_address, plain},
     numbers::Money,
 };
 use anyhow::{Result, ensure};
@@ -109,22 +109,7 @@ impl Ignored {
     }
 }
 
-/// Checks a line of the title.
-pub fn check_title(text: &str, money: Money<'_>) -> Result<()> {
-    let is_a_unit =
-        |word: &&str| is_a_currency(&word.to_uppercase()) || word.eq_ignore_ascii_case("cents");
-    let signs = [('€', "EUR"), ('£', "GBP"), ('₹', "INR")].into_iter();
-    let signs = signs.filter_map(|(sign, code)| text.contains(sign).then_some(code));
-    for code in words(text).filter(is_a_unit).chain(signs) {
-        ensure!(
-            code.eq_ignore_ascii_case(money.asset),
-            "the title names {code}, which is not the name of this network's money; convert the amounts, or delete this line"
-        );
-    }
-    Ok(())
-}
-
-fn is_a_currency(text: &str) -> bool {
+pub fn is_a_currency(text: &str) -> bool {
     text.len() == 3 && CURRENCIES.split(' ').any(|code| code == text)
 }
 

@@ -5,12 +5,15 @@
 
 mod addresses;
 mod columns;
+mod cut;
 mod ignored;
 mod numbers;
+mod quotes;
 mod records;
 #[cfg(test)]
 mod tests;
 mod text;
+mod title;
 
 pub use addresses::read_addresses;
 pub use columns::Kind;
@@ -19,6 +22,7 @@ pub use numbers::Money;
 use anyhow::{Context as _, Result, ensure};
 use columns::Columns;
 use csv::ByteRecord;
+use cut::Shape;
 use lantern_protocol::{Address, Invalid, Reference};
 use rayon::prelude::*;
 use records::{Records, is_blank};
@@ -52,7 +56,7 @@ pub fn read<T: Send>(
 
     let mut records = Records::open(file, columns::begins_table).with_context(name)?;
     for (line, text) in &records.title {
-        ignored::check_title(text, money).with_context(|| place(*line))?;
+        title::check(text, money).with_context(|| place(*line))?;
     }
     let columns = match &records.heading {
         Some((line, names)) => Columns::named(names, kind, money).with_context(|| place(*line))?,
@@ -69,14 +73,18 @@ pub fn read<T: Send>(
     let has_commas = records.separator == b',';
     let mut block = Vec::new();
     let mut rows = Vec::new();
+    let mut above = None;
     loop {
         block.resize((rows.len() + 1).min(BLOCK), (0, ByteRecord::new()));
         let mut filled = 0;
         while let Some((line, record)) = block.get_mut(filled)
             && let Some(at) = records.next(record).with_context(cannot_read)?
         {
-            *line = at;
-            filled += usize::from(!is_blank(record));
+            if !is_blank(record) {
+                check_form(&records, record, &columns, &mut above).with_context(|| place(at))?;
+                *line = at;
+                filled += 1;
+            }
         }
         if filled == 0 {
             break;
@@ -92,6 +100,25 @@ pub fn read<T: Send>(
     }
     ensure!(!rows.is_empty(), "{} has no rows", name());
     Ok(rows)
+}
+
+/// Checks how the latest of `records` was written, and counts it among those `above` the next.
+fn check_form(
+    records: &Records<'_>,
+    record: &ByteRecord,
+    columns: &Columns,
+    above: &mut Option<Shape>,
+) -> Result<()> {
+    ensure!(
+        !records.run_ons.contains(&columns.amount),
+        "the amount goes on after its quotation marks; put all of it inside them"
+    );
+    if records.is_unended {
+        cut::check(record, columns, *above)?;
+    }
+    let own = Shape::of(record, columns);
+    *above = Some(above.unwrap_or(own).shared_with(own));
+    Ok(())
 }
 
 fn row(record: &ByteRecord, columns: &Columns, money: Money<'_>, has_commas: bool) -> Result<Row> {

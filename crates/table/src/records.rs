@@ -1,6 +1,6 @@
 //! A file's records, with their lines: which separator it has, and where its table begins.
 
-use crate::{columns::mentions_an_address, text::text_of};
+use crate::{columns::mentions_an_address, quotes::Watched, text::text_of};
 use anyhow::{Result, bail, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
 use std::{
@@ -20,10 +20,16 @@ pub enum Beginning {
     Row,
 }
 
+type WithLineEnd<R> = Chain<R, &'static [u8]>;
+
 /// The records from the first row on.
 pub struct Records<'a> {
     /// Its last part is an empty line, which a record takes in only if a quotation mark is still open.
-    reader: Reader<Chain<Box<dyn Read + 'a>, &'static [u8]>>,
+    reader: Reader<WithLineEnd<WithLineEnd<Watched<Box<dyn Read + 'a>>>>>,
+    /// The columns in which the latest record goes on after a closing quotation mark.
+    pub run_ons: Vec<usize>,
+    /// Whether the file ends in the latest record, with no line end.
+    pub is_unended: bool,
     pub separator: u8,
     /// The lines above the heading, each with its number.
     pub title: Vec<(u64, String)>,
@@ -86,8 +92,9 @@ impl<'a> Records<'a> {
     }
 
     pub fn new(text: impl Read + 'a, separator: u8) -> Self {
+        let text: Box<dyn Read> = Box::new(text);
         // Lines are counted right only if the last one ends too.
-        let text: Box<dyn Read> = Box::new(text.chain(&b"\n"[..]));
+        let text = Watched::new(text, separator).chain(&b"\n"[..]);
         let reader = ReaderBuilder::new()
             .has_headers(false)
             .flexible(true)
@@ -96,6 +103,8 @@ impl<'a> Records<'a> {
             .from_reader(text.chain(&b"\n"[..]));
         Self {
             reader,
+            run_ons: Vec::new(),
+            is_unended: false,
             separator,
             title: Vec::new(),
             heading: None,
@@ -112,7 +121,11 @@ impl<'a> Records<'a> {
             !is_open || mentions_an_address(&cell(record, record.len() - 1)),
             "line {first}: a quotation mark is not closed, so the file may have been cut short"
         );
-        Ok(is_read.then(|| self.reader.position().line() - 1 - u64::from(is_open)))
+        let line = self.reader.position().line() - 1 - u64::from(is_open);
+        let text = self.reader.get_mut().get_mut().0.get_mut().0;
+        self.run_ons = text.take_run_ons(line);
+        self.is_unended = !text.has_ended(line);
+        Ok(is_read.then_some(line))
     }
 }
 

@@ -313,9 +313,82 @@ fn a_file_that_breaks_off_or_has_another_unit_in_its_title_is_refused() {
     assert_eq!(payments("ANN,12.50\nBOB,\"1,234.56\""), Ok(clean()));
 }
 
-/// What is left of bug Z1826.
+/// Bug Z1826.
 #[test]
-#[should_panic(expected = "it was read")]
-fn an_amount_that_goes_on_after_its_quotation_marks_is_refused() {
-    payments("ANN,\"12\"50").expect_err("it was read");
+fn quotation_marks_neither_join_two_numbers_nor_hide_a_row_in_the_title() {
+    for (text, words) in [
+        ("ANN,\"12\"50", "line 1: the amount goes on"),
+        (
+            "name;to;amount\n\"A;\nn\";ANN;1\n\nBob;BOB;\"1\" 250\n",
+            "line 5: the amount goes on",
+        ),
+        (
+            "\"ANN,12.50\"\naddress,amount\nBOB,1\n",
+            "line 1: this may be a row",
+        ),
+    ] {
+        let said = payments(text).expect_err(text);
+        assert!(said.contains(words), "{text:?}: {said}");
+    }
+    let sound = "Paid from ANN on 9 January\nname,to,amount\n\"Ann\" Lee,ANN,\"12.50\" \n\"\"\"Bob\"\"\",BOB,1234.56\n";
+    assert_eq!(payments(sound), Ok(clean()));
+}
+
+/// Bug Z2021.
+#[test]
+fn a_file_that_is_cut_anywhere_in_its_last_row_pays_that_the_same_or_nothing() {
+    for text in [
+        "address,amount,reference\nANN,12.50,HEX\nBOB,1250.25,HEX",
+        "address,amount,note\nANN,12,tea\nBOB,1250,rent",
+        "address;amount\nANN;12,50\nBOB;1.250,25",
+        "ANN,12,HEX\nBOB,1250,HEX",
+        "ANN,12.50\nBOB,1250.25",
+    ] {
+        let (whole, text) = (payments(text).unwrap(), filled(text));
+        for end in text.rfind('\n').unwrap() + 2..text.len() {
+            let cut = &text[..end];
+            assert!(
+                payments(cut).ok().is_none_or(|rows| rows == whole),
+                "{cut:?}"
+            );
+        }
+    }
+    for text in [
+        "ANN,12.50\nBOB,12\n",
+        "ANN,5\nBOB,12",
+        "to,amount,note\nANN,5,tea\nBOB,12\n",
+    ] {
+        assert_eq!(payments(text).unwrap()[1].amount, 1200);
+    }
+}
+
+/// Bug Z2021.
+#[test]
+fn a_title_may_name_no_money_but_the_networks() {
+    let titled = |title| {
+        payments(&format!(
+            "{title}\naddress,amount\nANN,12.50\nBOB,1234.56\n"
+        ))
+    };
+    for title in [
+        "Wages (euros)",
+        "Amounts in pence",
+        "Wages ¥",
+        "₩",
+        "All figures are in zorkmids",
+        "Currency:,ISK",
+        "Wages in thousands",
+        "Canadian dollars",
+    ] {
+        assert!(titled(title).expect_err(title).contains("the title names"));
+    }
+    for title in [
+        "Wages in January",
+        "Amounts in USD",
+        "Amounts in US dollars",
+        "Amounts in $",
+        "Business unit: North",
+    ] {
+        assert_eq!(titled(title), Ok(clean()), "{title}");
+    }
 }
