@@ -10,7 +10,7 @@ Its last row has fewer cells than the heading, and no line end. Titles with "eur
 - **Cause:** only an open quotation mark counts as a cut, and the list of units is short.
 - **Before:** it has all of Z1826. **Control:** "cents".
 
-**Fix.** A last row with no line end is refused if it stops in or before its amount or reference, and falls short of the heading or of every row above. A title is searched for many more names and signs, and any word after "amounts in" or "currency" must be the network's money.
+**Fix.** A last row with no line end is refused if it stops in or before its amount or reference, and falls short of the heading or of every row above, if there are several. Going by one row refused an ordinary genesis. A title is searched for many more names and signs, and any word after "amounts in" or "currency" must be the network's money.
 
 To refuse every file with no last line end would refuse what many editors save. So a cut that leaves a row like those above it cannot be seen, any more than one between rows. Only the total shows those.
 

@@ -9,14 +9,14 @@ use csv::ByteRecord;
 
 /// What a cut could take from a row.
 #[derive(Clone, Copy)]
-pub struct Shape {
+struct Shape {
     /// The last point or comma of its amount, and the length from there on.
     decimals: Option<(u8, usize)>,
     has_reference: bool,
 }
 
 impl Shape {
-    pub fn of(record: &ByteRecord, columns: &Columns) -> Self {
+    fn of(record: &ByteRecord, columns: &Columns) -> Self {
         let amount = cell(record, columns.amount);
         Self {
             decimals: (amount.rfind(['.', ',']))
@@ -26,7 +26,7 @@ impl Shape {
     }
 
     /// What both have.
-    pub fn shared_with(self, other: Self) -> Self {
+    fn shared_with(self, other: Self) -> Self {
         Self {
             decimals: (self.decimals.zip(other.decimals))
                 .and_then(|(one, other)| (one.0 == other.0).then_some(one.min(other))),
@@ -35,19 +35,35 @@ impl Shape {
     }
 }
 
-/// Checks a `record` that has no line end. The rows before it all had what is in `above`.
-pub fn check(record: &ByteRecord, columns: &Columns, above: Option<Shape>) -> Result<()> {
-    let own = Shape::of(record, columns);
-    let (above, last) = (above.unwrap_or(own), record.len() - 1);
-    let is_narrow = record.len() < columns.heading_cells;
-    let lacks_decimals = own.shared_with(above).decimals != above.decimals;
-    let in_amount = columns.amount == last && (is_narrow || lacks_decimals);
-    let before_reference = columns.reference.is_some_and(|it| it >= last)
-        && !own.has_reference
-        && (is_narrow || above.has_reference);
-    ensure!(
-        !in_amount && !before_reference,
-        "this row stops short and has no line end, so the file may have been cut; if it is whole, end the line"
-    );
-    Ok(())
+/// The rows that have been read.
+#[derive(Default)]
+pub struct Above {
+    first: Option<Shape>,
+    /// What all of them have, once there are two. One row shows no habit.
+    shared: Option<Shape>,
+}
+
+impl Above {
+    pub fn add(&mut self, record: &ByteRecord, columns: &Columns) {
+        let own = Shape::of(record, columns);
+        self.shared = self.shared.or(self.first).map(|it| it.shared_with(own));
+        self.first.get_or_insert(own);
+    }
+
+    /// Checks the next `record`, which has no line end.
+    pub fn check(&self, record: &ByteRecord, columns: &Columns) -> Result<()> {
+        let own = Shape::of(record, columns);
+        let (above, last) = (self.shared.unwrap_or(own), record.len() - 1);
+        let is_narrow = record.len() < columns.heading_cells;
+        let lacks_decimals = own.shared_with(above).decimals != above.decimals;
+        let in_amount = columns.amount == last && (is_narrow || lacks_decimals);
+        let before_reference = columns.reference.is_some_and(|it| it >= last)
+            && !own.has_reference
+            && (is_narrow || above.has_reference);
+        ensure!(
+            !in_amount && !before_reference,
+            "this row stops short and has no line end, so the file may have been cut; if it is whole, end the line"
+        );
+        Ok(())
+    }
 }

@@ -22,7 +22,7 @@ pub use numbers::Money;
 use anyhow::{Context as _, Result, ensure};
 use columns::Columns;
 use csv::ByteRecord;
-use cut::Shape;
+use cut::Above;
 use lantern_protocol::{Address, Invalid, Reference};
 use rayon::prelude::*;
 use records::{Records, is_blank};
@@ -73,7 +73,7 @@ pub fn read<T: Send>(
     let has_commas = records.separator == b',';
     let mut block = Vec::new();
     let mut rows = Vec::new();
-    let mut above = None;
+    let mut above = Above::default();
     loop {
         block.resize((rows.len() + 1).min(BLOCK), (0, ByteRecord::new()));
         let mut filled = 0;
@@ -107,17 +107,16 @@ fn check_form(
     records: &Records<'_>,
     record: &ByteRecord,
     columns: &Columns,
-    above: &mut Option<Shape>,
+    above: &mut Above,
 ) -> Result<()> {
     ensure!(
         !records.run_ons.contains(&columns.amount),
         "the amount goes on after its quotation marks; put all of it inside them"
     );
     if records.is_unended {
-        cut::check(record, columns, *above)?;
+        above.check(record, columns)?;
     }
-    let own = Shape::of(record, columns);
-    *above = Some(above.unwrap_or(own).shared_with(own));
+    above.add(record, columns);
     Ok(())
 }
 

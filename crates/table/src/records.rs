@@ -20,12 +20,13 @@ pub enum Beginning {
     Row,
 }
 
+type Text<'a> = Box<dyn Read + 'a>;
 type WithLineEnd<R> = Chain<R, &'static [u8]>;
 
 /// The records from the first row on.
 pub struct Records<'a> {
     /// Its last part is an empty line, which a record takes in only if a quotation mark is still open.
-    reader: Reader<WithLineEnd<WithLineEnd<Watched<Box<dyn Read + 'a>>>>>,
+    reader: Reader<WithLineEnd<WithLineEnd<Watched<Text<'a>>>>>,
     /// The columns in which the latest record goes on after a closing quotation mark.
     pub run_ons: Vec<usize>,
     /// Whether the file ends in the latest record, with no line end.
@@ -92,7 +93,7 @@ impl<'a> Records<'a> {
     }
 
     pub fn new(text: impl Read + 'a, separator: u8) -> Self {
-        let text: Box<dyn Read> = Box::new(text);
+        let text: Text<'a> = Box::new(text);
         // Lines are counted right only if the last one ends too.
         let text = Watched::new(text, separator).chain(&b"\n"[..]);
         let reader = ReaderBuilder::new()

@@ -340,9 +340,9 @@ fn a_file_that_is_cut_anywhere_in_its_last_row_pays_that_the_same_or_nothing() {
     for text in [
         "address,amount,reference\nANN,12.50,HEX\nBOB,1250.25,HEX",
         "address,amount,note\nANN,12,tea\nBOB,1250,rent",
-        "address;amount\nANN;12,50\nBOB;1.250,25",
-        "ANN,12,HEX\nBOB,1250,HEX",
-        "ANN,12.50\nBOB,1250.25",
+        "address;amount\nANN;12,50\nANN;3,00\nBOB;1.250,25",
+        "ANN,12,HEX\nANN,3,HEX\nBOB,1250,HEX",
+        "ANN,12.50\nANN,3.00\nBOB,1250.25",
     ] {
         let (whole, text) = (payments(text).unwrap(), filled(text));
         for end in text.rfind('\n').unwrap() + 2..text.len() {
@@ -354,7 +354,7 @@ fn a_file_that_is_cut_anywhere_in_its_last_row_pays_that_the_same_or_nothing() {
         }
     }
     for text in [
-        "ANN,12.50\nBOB,12\n",
+        "ANN,12.50\nBOB,12",
         "ANN,5\nBOB,12",
         "to,amount,note\nANN,5,tea\nBOB,12\n",
     ] {

@@ -210,6 +210,11 @@ pub(super) fn check_renamed(
     }
 
     let listed: HashSet<_> = payments.iter().flat_map(|it| &it.key).collect();
+    let beaten = books.own_beaten()?.into_iter();
+    let beaten: HashSet<_> = beaten.map(|it| it.signed.transfer.reference).collect();
+    // This folder had signed that very id, so the payment is its own, whichever copy got it through.
+    let is_ours =
+        |it: &Earlier| (it.key.as_ref()).is_some_and(|id| beaten.contains(&stamp(sender, id)));
     let may_stand_in = |Earlier {
                             transfer: it, key, ..
                         }: &Earlier| {
@@ -220,7 +225,7 @@ pub(super) fn check_renamed(
             || (has_another_id && others.contains(&(it.recipient, it.amount, it.reference)))
     };
     (books.signed_elsewhere(slots)?.iter())
-        .rfind(|it| !it.is_dead && may_stand_in(it))
+        .rfind(|it| !it.is_dead && may_stand_in(it) && !is_ours(it))
         .map_or(Ok(()), |it| Err(Error::MayBeRenamed(it.transfer.sequence)))
 }
 

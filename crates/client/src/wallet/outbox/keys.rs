@@ -104,6 +104,11 @@ impl Transaction<'_> {
         self.select("WHERE fate = 'beaten' AND sequence >= ?", first)
     }
 
+    /// The rows that this folder signed, and that were beaten.
+    pub fn own_beaten(&self) -> Result<Vec<Sent>> {
+        self.select("WHERE fate = 'beaten' AND signed_elsewhere = ?", false)
+    }
+
     /// Gives `key` to a transfer that has no id. One of ours that was beaten gives the key up.
     pub fn name(&self, sequence: u64, key: &str) -> Result<()> {
         for update in [
