@@ -484,7 +484,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [T7](T7-held-money-stops-offline-payments.md) | 2 | with money held, the wallet signed nothing offline, for a false reason | Fixed |
 | [T8](T8-too-late-to-cancel.md) | 2 | Cancel seemed to do nothing, and then said only Paid | Fixed |
 | [T9](T9-the-till-refuses-a-comma.md) | 3 | the till refused `4,50` | Fixed |
-| [T10](T10-small-faults-at-the-till.md) | 3 | small faults in the wallet and the till | Partly fixed |
+| [T10](T10-small-faults-at-the-till.md) | 3 | small faults in the wallet and the till | Fixed |
 | [T11](T11-two-tabs-send-one-refund-twice.md) | 1 | Two tabs send one refund twice | Fixed |
 | [T12](T12-an-earlier-refund-shortens-the-offer.md) | 2 | An earlier refund shortens the one that is offered | Fixed |
 | [T13](T13-a-late-payment-that-the-shop.md) | 2 | A late payment that the shop keeps never leaves the list for attention | Fixed |

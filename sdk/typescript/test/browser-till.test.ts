@@ -132,6 +132,30 @@ describe("the browser wallet", { concurrency: 3 }, () => {
     assert.equal(ledger.counters(carol.address).credited, "1400");
   });
 
+  test("lets a notice be dismissed for good, and still asks before it repeats that payment (T10)", async (t) => {
+    const { ledger, url, page } = await setUp(t);
+    const { address } = await createFunded(page, url);
+    ledger.stalled = true;
+    await send(page);
+    await heading(page, "Not confirmed yet");
+    await press(page, "Go to wallet");
+    await notice(page, /7\.00/).waitFor();
+    assert.equal(await notice(page, /Dismiss/).count(), 0);
+
+    ledger.stalled = false;
+    ledger.submit(ledger.locks(address)[0]!);
+    await notice(page, /7\.00.*went through/).waitFor();
+    assert.equal(await notice(page, /Dismiss/).count(), 1);
+    await press(page, "Dismiss");
+    await notice(page, /7\.00/).waitFor({ state: "detached" });
+    await page.reload();
+    await unlock(page);
+    await page.getByText("−7.00").waitFor();
+    assert.equal(await notice(page, /7\.00/).count(), 0);
+    await send(page);
+    await heading(page, "You have paid this before");
+  });
+
   test("goes on with a payment when asked, in a hidden tab too, and says when it is paid", async (t) => {
     const { ledger, url, page } = await setUp(t);
     await createFunded(page, url);

@@ -37,6 +37,8 @@ export class Account {
   readonly payees: Payees;
   /** The payments whose end the payer has not been shown. One that ends later must not do so in silence, or it is paid again. */
   readonly unseen: Marks;
+  /** Those of them whose notice the payer has put away. The wallet still asks before it repeats one. */
+  readonly dismissed: Marks;
   /** The payments that the payer has asked to cancel. */
   readonly regretted: Marks;
   readonly faucet?: string;
@@ -72,6 +74,7 @@ export class Account {
     this.wallet = new Wallet(client, key, store);
     this.payees = new Payees(`${client.network.id}/${key.address}/payees`);
     this.unseen = new Marks(`${client.network.id}/${key.address}/unseen`);
+    this.dismissed = new Marks(`${client.network.id}/${key.address}/dismissed`);
     this.regretted = new Marks(`${client.network.id}/${key.address}/regretted`);
     this.faucet = faucet;
     this.explorer = explorer;

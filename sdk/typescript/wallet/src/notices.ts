@@ -49,10 +49,18 @@ function holding(account: Account, { amount, claims }: Hold): string {
 /** `draw` brings it up to date. */
 export function notices(account: Account, open: (activity: Activity) => void, hasHolds = true) {
   const element = h("div", { className: "notices", role: "status" });
+  const hasEnded = (it: Activity) => it.state !== "pending" && describe(account, it) !== STATES.doubted;
+  const dismiss = ({ transfer }: Activity) => {
+    account.dismissed.add(transfer);
+    draw();
+  };
   let drawn = "";
   const draw = () => {
     const isHeld = (it: Activity) => it.state === "pending" && it.pause === "held";
-    const payments = account.unseen.among(account.activity).filter((it) => !isHeld(it));
+    const dismissed = account.dismissed.among(account.activity).filter(hasEnded);
+    const payments = account.unseen
+      .among(account.activity)
+      .filter((it) => !isHeld(it) && !dismissed.includes(it));
     const texts = [
       ...payments.map((it) => news(account, it)),
       ...(hasHolds ? account.holds : []).map((it) => holding(account, it)),
@@ -61,9 +69,11 @@ export function notices(account: Account, open: (activity: Activity) => void, ha
     if (texts.join() === drawn) return;
     drawn = texts.join();
     element.replaceChildren(
-      ...texts.map((text, at) => {
+      ...texts.flatMap<HTMLElement>((text, at) => {
         const payment = payments[at];
-        return payment ? button(text, "note", () => open(payment)) : h("p", { className: "note" }, text);
+        if (!payment) return h("p", { className: "note" }, text);
+        const note = button(text, "note", () => open(payment));
+        return hasEnded(payment) ? [note, button("Dismiss", "quiet", () => dismiss(payment))] : note;
       }),
     );
   };
