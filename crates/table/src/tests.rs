@@ -338,7 +338,7 @@ fn quotation_marks_neither_join_two_numbers_nor_hide_a_row_in_the_title() {
 #[test]
 fn a_file_that_is_cut_anywhere_in_its_last_row_pays_that_the_same_or_nothing() {
     for text in [
-        "address,amount,reference\nANN,12.50,HEX\nBOB,1250.25,HEX",
+        "address,amount,reference\nANN,12.50,HEX\nANN,3,HEX\nBOB,1250.25,HEX",
         "address,amount,note\nANN,12,tea\nBOB,1250,rent",
         "address;amount\nANN;12,50\nANN;3,00\nBOB;1.250,25",
         "ANN,12,HEX\nANN,3,HEX\nBOB,1250,HEX",
