@@ -47,3 +47,62 @@ fn an_answer_lapses_once_its_peer_has_a_later_tenure() {
     safety.learn_tenure(Signed::new(&network(), 1, &key(1), later));
     assert!(!safety.has_told(1) && !safety.is_tenure_lodged());
 }
+
+#[test]
+fn answers_that_never_held_at_one_moment_lodge_no_tenure() {
+    let (mut safety, answer) = doubter();
+    for peer in 1..4 {
+        ask(&mut safety, &[peer], &answer);
+    }
+    assert!(!safety.is_tenure_lodged());
+    ask(&mut safety, &[1, 2], &answer);
+    assert!(safety.is_tenure_lodged());
+}
+
+#[test]
+fn a_peer_that_holds_an_enrolment_reports_only_for_its_fence() {
+    let mut safety = Node::voting().safety;
+    let enrolment = Tenure {
+        is_anchored: true,
+        attested: 9,
+        fence: 7,
+        ..Tenure::default()
+    };
+    safety.learn_tenure(Signed::new(&network(), 1, &key(1), enrolment));
+    let admitted = [6, 7, 8, 10].map(|fence| safety.admit_fence(1, WallTime(fence)).is_ok());
+    assert_eq!(admitted, [false, true, false, false]);
+}
+
+#[test]
+fn two_processes_on_one_disk_and_one_clock_sign_different_tenures() {
+    let signed_with = |secret: &[u8]| {
+        let mut node = Node::wiped();
+        node.safety.tenancy = Tenancy::new(secret);
+        let signed = node.safety.own_tenure(Some(node.now.wall));
+        signed.unwrap().statement
+    };
+    assert_eq!(signed_with(b"one"), signed_with(b"one"));
+    assert_ne!(signed_with(b"one"), signed_with(b"another"));
+}
+
+#[test]
+fn an_anchored_doubter_takes_no_fence_until_peers_show_no_successor() {
+    let mut node = Node::voting().crash();
+    node.safety.doubt_disk(false);
+    for peer in 1..4 {
+        node.adopt(peer, &no_locks()).unwrap();
+    }
+    let mut safety = node.safety;
+    safety.wal.anchor();
+    assert!(!safety.may_fence_in_doubt());
+
+    let denial = Tenures {
+        phase: Phase::Voting,
+        held: Vec::new(),
+        reported: 0,
+    };
+    for peer in 1..4 {
+        safety.take_tenures(peer, safety.tenure_question(peer), denial.clone());
+    }
+    assert!(safety.may_fence_in_doubt());
+}
