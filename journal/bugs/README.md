@@ -824,9 +824,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1989](Z1989-a-word-lifts-an-old-files-bar.md) | 1 | `lantern trust` lifted the bar on an older build's stale key file | Fixed |
 | [Z1990](Z1990-a-trusted-tenure-outranks-unseen.md) | 1 | a trusted start that was cut off outranked a later twin unseen | Fixed |
 | [Z1991](Z1991-peers-drop-the-farewell-of-an-enrolment.md) | 1 | Peers drop the farewell of an enrolment that waited for a copy, so its key file is never barred: two receipts | Fixed |
-| [Z2000](Z2000-through-a-sibling-a-receipt-that-all.md) | 3 | Through a sibling, a receipt that all have denied is called "out of reach", with `retry` | Open |
-| [Z2001](Z2001-with-refused-hold-ms-below-a-rounds.md) | 3 | With `refused_hold_ms` below a round's time, an unfunded transfer waits 30 s, and gets `pending` | Open |
-| [Z2002](Z2002-an-eventsource-gets-not-one-byte-for.md) | 3 | An `EventSource` gets not one byte, for as long as a gateway has had no quorum | Open |
+| [Z2000](Z2000-through-a-sibling-a-receipt-that-all.md) | 3 | Through a sibling, a receipt that all have denied is called "out of reach", with `retry` | Fixed |
+| [Z2001](Z2001-with-refused-hold-ms-below-a-rounds.md) | 3 | With `refused_hold_ms` below a round's time, an unfunded transfer waits 30 s, and gets `pending` | Fixed |
+| [Z2002](Z2002-an-eventsource-gets-not-one-byte-for.md) | 3 | An `EventSource` gets not one byte, for as long as a gateway has had no quorum | Fixed |
 | [Z2003](Z2003-a-restarted-gateway-passes-the-rival-of.md) | 2 | A restarted gateway passes the rival of a locked transfer to its sibling, unchecked, and the account freezes | Fixed |
 | [Z2004](Z2004-a-later-sequence-that-arrives-first-lets.md) | 2 | A later sequence that arrives first lets a rival past a restarted gateway's check, and the account freezes | Fixed |
 | [Z2015](Z2015-one-approved-withdrawal-of-less-than-the.md) | 1 | One approved withdrawal of less than the reserve stops all of an exchange's payouts | Fixed |
@@ -837,3 +837,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2020](Z2020-more-expired-links-are-paid-with-no.md) | 3 | More expired links are paid, with no reference | Fixed |
 | [Z2022](Z2022-a-returned-withdrawal-that-was-refunded-is.md) | 2 | A returned withdrawal that was refunded is credited to its customer too | Fixed |
 | [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Fixed |
+| [Z2100](Z2100-a-delivery-brings-no-relay.md) | 2 | A delivery brings no relay, so it gets 503 until somebody pays or reads | Fixed |

@@ -1,12 +1,29 @@
 # Z2002: An `EventSource` gets not one byte, for as long as a gateway has had no quorum
 
-> 2027-01-09, `8c27150a`. Rank 3. **Open.**
+> 2027-01-09, `8c27150a`. Rank 3. **Fixed.**
 
-A model found it, while testing the fixes that followed `8c27150a`. This is its report, with that code's line numbers.
+## How it showed
 
-Breaks D93 ("a request that a running gateway leaves open far longer"). **New:** the build before gives 503 in 5 s, as does the control, which lacks `Cache-Control`.
-The wait is Z1890's intended fix, but it has no bound: no byte came in 45 s, nor in 130 s (`rig/es.py`). By reading, the shipped nginx (120 s, as Z1806 says) would then answer 504, on which a browser gives up for good. No proxy or browser was run.
+A model found it, while testing [Z1890's fix](Z1890-an-event-source-gives-up.md). A gateway had heard no quorum since its start, and a request with an `EventSource`'s headers got no byte in 130 s. By reading, a proxy would answer 504, on which a browser gives up for good.
 
-Cause: the loop in `follow` (`gateway/src/http/feed.rs`) has no deadline. Fix: after some seconds, answer 200 with only a `retry:` line and end the stream, so that the browser reconnects.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z2002_an_event_source_gets_no_byte.py) shows it.
+The wait for the feed to begin had no deadline.
+
+## The fix
+
+After about 20 s, the gateway redirects the request to itself, with status 307.
+
+| Option | Why not |
+|---|---|
+| Status 200, with only a `retry:` line | That status says that the feed has begun. A page could then miss a payment. |
+| The same, with the id `oldest` | A page that asked for new payments would be shown all old ones. |
+| Status 503 | The browser gives up for good. |
+
+## What it cost
+
+Browsers follow 20 redirects, which is seven minutes. The page then gets an `error`, and the browser may give up. No browser was run.
+
+## Tests
+
+`a_browsers_event_source_is_kept_waiting_until_its_feed_can_begin` in `cli/tests/gateway/starting.rs`.

@@ -146,8 +146,10 @@ impl Context {
             let id = self.ask_all(Request::Status);
             self.peers
                 .polled(self.now, id, self.siblings.is_backlog(self.now));
-            // No batch or read of ours need wait for an abandoned transfer, so nothing else would bring this about.
-            crate::relay::offer(self, self.peers.stranded(self.now));
+            // No batch or read of ours need wait for these, so nothing else would bring this about.
+            let mut needy = self.peers.stranded(self.now);
+            needy.extend(self.peers.rejoining(self.now));
+            crate::relay::offer(self, needy);
         }
     }
 }

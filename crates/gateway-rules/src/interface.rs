@@ -208,7 +208,7 @@ pub struct Failure {
     #[borsh(skip)]
     pub blocked: Option<Box<Blocked>>,
     /// If the slot is settled and nobody has shown its receipt: whether every validator has answered. If not, another may keep
-    /// it. Siblings do not pass this on either.
+    /// it. Siblings pass this on as a mark among the slots.
     #[borsh(skip)]
     pub has_heard_all: Option<bool>,
 }

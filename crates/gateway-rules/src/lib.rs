@@ -242,7 +242,7 @@ impl Gateway {
             },
             (Some(to), Effect::Unconfirmed { slots, failure, .. }) => Effect::Tell {
                 to,
-                message: SiblingMessage::Unconfirmed(slots, failure),
+                message: SiblingMessage::unconfirmed(slots, failure),
             },
             (_, effect) => effect,
         })

@@ -260,6 +260,15 @@ impl Peers {
         voting
     }
 
+    /// Those that say that they must hear from their peers, before they vote or answer.
+    pub fn rejoining(&self, now: Instant) -> impl Iterator<Item = ValidatorId> {
+        self.up().filter(move |&id| {
+            let peer = self.peer(id);
+            let waits = |it: &Status| !matches!(it.phase, Phase::Voting | Phase::Full);
+            peer.is_reachable(now) && peer.status.as_ref().is_some_and(waits)
+        })
+    }
+
     /// Whether each of a quorum has had no lock, at some moment since `time`.
     pub fn had_no_locks_since(&self, time: Instant) -> bool {
         let unlocked = self.peers.iter().filter(|peer| peer.unlocked >= Some(time));

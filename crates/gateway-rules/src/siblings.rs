@@ -24,7 +24,7 @@ use super::{
     tuning::{peers::URGENT_POLL_INTERVAL, siblings as tuning},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot};
+use lantern_protocol::{Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot, api::Code};
 use lantern_safety::{Duration, Instant};
 use siphasher::sip::SipHasher13;
 use std::collections::{BTreeMap, VecDeque};
@@ -48,6 +48,28 @@ pub enum SiblingMessage {
     Confirmed(Bundle),
     /// The speaker has dropped transfers that the listener passed.
     Unconfirmed(Vec<Slot>, Failure),
+}
+
+/// Stands for [`Failure::has_heard_all`], as the last slot of a [`SiblingMessage::Unconfirmed`] that says `receipt_expired`.
+/// No such slot is ever settled. A gateway that does not know the mark passes over it, but could not decode a new field.
+const ALL_HEARD: Slot = Slot {
+    sender: Address([0; 32]),
+    sequence: u64::MAX,
+};
+
+impl SiblingMessage {
+    pub(super) fn unconfirmed(mut slots: Vec<Slot>, failure: Failure) -> Self {
+        slots.extend((failure.has_heard_all == Some(true)).then_some(ALL_HEARD));
+        Self::Unconfirmed(slots, failure)
+    }
+
+    /// The failure that [`Self::unconfirmed`] was given.
+    pub(super) fn failure_of(slots: &[Slot], mut failure: Failure) -> Failure {
+        if failure.code == Code::ReceiptExpired {
+            failure.has_heard_all = Some(slots.last() == Some(&ALL_HEARD));
+        }
+        failure
+    }
 }
 
 /// What siblings must know of a gateway, to agree on homes.

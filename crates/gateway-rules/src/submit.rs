@@ -181,6 +181,7 @@ impl Submit {
                 }
             }
             SiblingMessage::Unconfirmed(slots, failure) => {
+                let failure = SiblingMessage::failure_of(&slots, failure);
                 self.pool.dropped_at_home(context, from, slots, &failure)
             }
         }

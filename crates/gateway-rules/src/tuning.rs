@@ -146,6 +146,9 @@ pub mod pool {
     /// How many transfers are remembered after they have left the pool with no outcome. That takes about 20 MB.
     pub const MAX_LET_GO: usize = 1 << 16;
 
+    /// A round that takes longer has met a stall, even if the one before was no quicker.
+    pub const LONGEST_USUAL_ROUND: Duration = Duration(3_000);
+
     /// For how long a quorum must have voted, before a gateway that has forgotten transfers takes them to be finished.
     pub const WARY_FOR: Duration = Duration(10_000);
 

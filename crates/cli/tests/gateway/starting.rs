@@ -2,7 +2,7 @@
 
 use crate::harness::{Net, Server};
 use crate::{follow, reconfigure, settled, url};
-use reqwest::Client;
+use reqwest::{Client, redirect::Policy};
 use std::{
     fs,
     sync::{
@@ -96,7 +96,7 @@ async fn a_feed_has_status_200_only_once_it_has_begun() {
     assert_ne!(follow(Client::new().get(&feed), |_| true).await, "");
 }
 
-/// Bug Z1890.
+/// Bugs Z1890 and Z2002.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_browsers_event_source_is_kept_waiting_until_its_feed_can_begin() {
     let mut net = Net::start("");
@@ -107,13 +107,23 @@ async fn a_browsers_event_source_is_kept_waiting_until_its_feed_can_begin() {
         0,
         &format!("/v1/accounts/{}/payments", net.address("bob")),
     );
-    let browser = (Client::new().get(&feed))
-        .header("accept", "text/event-stream")
-        .header("cache-control", "no-cache");
-    let browser = tokio::spawn(browser.timeout(2 * crate::PATIENCE).send());
+    let feed = format!("{feed}?patient=true");
+    let [browser, proxy] = [Policy::limited(20), Policy::none()].map(|policy| {
+        let client = Client::builder().redirect(policy).build().unwrap();
+        let request = (client.get(&feed))
+            .header("accept", "text/event-stream")
+            .header("cache-control", "no-cache");
+        tokio::spawn(request.timeout(2 * crate::PATIENCE).send())
+    });
     for _ in 0..2 {
         assert_eq!(reqwest::get(&feed).await.unwrap().status(), 503);
     }
+    let answer = tokio::time::timeout(crate::PATIENCE, proxy).await;
+    let answer = answer.expect("no byte came").unwrap().unwrap();
+    assert_eq!(answer.status(), 307);
+    assert_eq!(answer.headers()["access-control-allow-origin"], "*");
+    let location = answer.headers()["location"].to_str().unwrap();
+    assert_eq!(answer.url().join(location).unwrap().as_str(), feed);
 
     (0..4).for_each(|id| net.launch(Server::Validator(id)));
     assert_eq!(browser.await.unwrap().unwrap().status(), 200);

@@ -133,6 +133,8 @@ pub struct Stall {
     failures: u32,
     /// Whether it has been told "not yet" since a round last had no quorum.
     was_refused: bool,
+    /// How long its latest round took.
+    took: Duration,
     /// The best reason known, and the sequence that it was given for.
     failure: Failure,
     sequence: u64,
@@ -345,6 +347,7 @@ impl Sender {
                 since: now,
                 failures: 0,
                 was_refused: false,
+                took: Duration::ZERO,
                 failure: Code::Pending.into(),
                 sequence,
                 charged: None,
@@ -355,7 +358,10 @@ impl Sender {
             || (verdict.failure.blocked.is_some() && stall.failure.code == Code::Pending);
         // A conflict stays true. But "not yet" is true only of the round that said it, and its time is no part of an outage's.
         let has_lapsed = is_not_yet(stall.failure.code);
-        let is_old = now >= sent + Duration(context.settings.refused_hold_ms);
+        // The hold may be shorter than every round, and would then never end.
+        let usual = (stall.took * 2).min(tuning::LONGEST_USUAL_ROUND);
+        stall.took = now - sent;
+        let is_old = stall.took >= usual.max(Duration(context.settings.refused_hold_ms));
         let begins = is_not_yet(verdict.failure.code) && (is_old || !stall.was_refused);
         stall.was_refused = begins || (stall.was_refused && failed.had_quorum);
         if begins || (has_lapsed && !failed.had_quorum) {

@@ -92,12 +92,28 @@ fn a_validator_that_holds_locks_and_reaches_too_few_peers_is_offered_a_relay() {
     for (validator, status) in world.validators.iter_mut().zip([(1, 1), (1, 2), (0, 0)]) {
         (validator.locked, validator.peers) = status;
     }
+    assert_offered(world, 0);
+}
+
+/// Only this validator is soon offered a relay, though no client asks for anything.
+#[track_caller]
+fn assert_offered(mut world: World, validator: u16) {
     world.run(3_000);
     let offers = world
         .requests()
         .filter(|(_, it)| matches!(it, Request::OfferToRelay(_)));
     let offered = std::collections::BTreeSet::from_iter(offers.flat_map(|(to, _)| to.to_vec()));
-    assert_eq!(offered, [0].into());
+    assert_eq!(offered, [validator].into());
+}
+
+/// Bug Z2100.
+#[test]
+fn a_validator_that_waits_for_its_peers_before_it_votes_is_offered_a_relay() {
+    for phase in [Phase::Joining, Phase::Doubting, Phase::Recovering] {
+        let mut world = World::new(4, 20);
+        world.validators[1].phase = phase;
+        assert_offered(world, 1);
+    }
 }
 
 /// Bug Z1702. The second holder hears all that the gateway does, so a relay would bring it nothing.

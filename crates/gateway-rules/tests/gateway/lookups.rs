@@ -1,12 +1,15 @@
 //! Z1003 and its kin. A lookup ends in time, and says no more than the validators that answered can show.
 
 use crate::{backlog::set_links, scripted::Role, world::World};
-use lantern_gateway_rules::{Call, Effect, Input};
+use lantern_gateway_rules::{Call, Effect, Input, Settings};
 use lantern_protocol::{SignedTransfer, api::Code};
 
 /// Only the last validator keeps the transfer's receipt.
 fn archived() -> (World, SignedTransfer) {
-    let mut world = World::new(4, 20);
+    archive_in(World::new(4, 20))
+}
+
+fn archive_in(mut world: World) -> (World, SignedTransfer) {
     let paid = world.transfer(1, 0, 2, 7);
     world.submit(0, 1, vec![paid]);
     world.run(1_000);
@@ -159,4 +162,22 @@ fn in_an_outage_many_lookups_all_end_in_time() {
     world.run(16_000);
     let is_answer = |effect: &&Effect| matches!(effect, Effect::Answered { result: Err(failure), .. } if failure.code == Code::Unavailable);
     assert_eq!(world.effects.iter().filter(is_answer).count(), 1_500);
+}
+
+/// Bug Z2000.
+#[test]
+fn a_sibling_calls_a_receipt_gone_just_when_its_home_does() {
+    for (role, is_out_of_reach) in [(Role::Honest, false), (Role::Hoarder, true)] {
+        let settings = Settings {
+            siblings: 1,
+            ..Settings::default()
+        };
+        let (mut world, paid) = archive_in(World::with_settings(4, 20, settings));
+        (world.validators[3].keeps, world.validators[3].role) = (false, role);
+        set_links(&mut world, 0..1, 0..4, false);
+        world.submit(0, 1, vec![paid]);
+        world.run(20_000);
+        assert_eq!(world.codes(), [Code::ReceiptExpired]);
+        assert_eq!(world.unconfirmed[0].1.is_out_of_reach(), is_out_of_reach);
+    }
 }

@@ -562,3 +562,16 @@ fn a_validator_that_signs_an_unfunded_transfer_and_then_its_rival_is_caught() {
     let is_proof = |it: &Effect| matches!(it, Effect::Caught(proof) if proof.voter == 0);
     assert!(world.effects.iter().any(is_proof));
 }
+
+/// Bug Z2001.
+#[test]
+fn a_hold_that_is_shorter_than_a_round_soon_ends_in_a_reason() {
+    let settings = lantern_gateway_rules::Settings {
+        refused_hold_ms: 150,
+        ..Default::default()
+    };
+    let mut world = World::with_settings(4, 400, settings);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, u64::MAX / 2)]);
+    world.run(2_000);
+    assert_eq!(world.codes(), [Code::InsufficientFunds]);
+}

@@ -352,7 +352,11 @@ impl World {
                     self.last = Some(bundle);
                 }
                 Effect::Tell { .. } if self.are_siblings_cut => {}
-                Effect::Tell { message, .. } => {
+                Effect::Tell { mut message, .. } => {
+                    // Parts of a failure have no bytes.
+                    if matches!(message, SiblingMessage::Unconfirmed(..)) {
+                        message = decode(&encode(&message)).unwrap();
+                    }
                     self.post(
                         self.now + BETWEEN_GATEWAYS,
                         Packet::Sibling(1 - gateway, message),
