@@ -49,3 +49,6 @@ There is no fix to attack. An independent reviewer read the first attempt, and a
 ## How it was closed
 
 An invoice now expires only on [a proof](../decisions/proving-the-books.md): validators say which of the shop's payments a read counted. The test above is a plain test, and `cli/tests/credits.rs` shows the same on real processes.
+
+That test failed once, at a load of over 200. It opened an invoice for 3 s, and then certified a payment that it dated back. If the machine stalled in between, a read after the deadline rightly found it unpaid.
+A pause of 7 s at that point gave the same failure. The tests' gateway now makes no read during that set-up, here and in five other places, and the test passes with the pause.

@@ -12,9 +12,7 @@ use std::{sync::atomic::Ordering, time::Duration};
 /// Opens an invoice that lasts three seconds, has it paid in time, and stops the service. No feed keeps
 /// the receipt.
 async fn paid_unseen(shop: &mut Shop) -> (String, Receipt) {
-    let id = shop.invoice(3).await;
-    let in_time = shop.created_at(&id).await;
-    let receipt = shop.committee.certify(shop.transfer(&id, 1000), in_time);
+    let (id, receipt) = shop.invoice_paid_in_time(3).await;
     shop.stop().await;
     (id, receipt)
 }
@@ -229,12 +227,11 @@ impl Shop {
     /// Has an invoice paid in time, and shows its receipt only once `interrupt` has been called and a quorum read
     /// has found it overdue. Honest gateways bring old payments after new ones like that.
     async fn assert_paid_through(&mut self, interrupt: impl AsyncFnOnce(&mut Self)) {
-        let id = self.invoice(3).await;
-        let in_time = self.created_at(&id).await;
-        let receipt = self.committee.certify(self.transfer(&id, 1000), in_time);
+        let (id, receipt) = self.invoice_paid_in_time(3).await;
         interrupt(self).await;
         self.become_busy();
-        self.reconciled_after(in_time + 3000).await;
+        self.reconciled_after(receipt.certificate.header.issued + 3000)
+            .await;
         self.show(&receipt);
         let invoice = self.invoice_once(&id, "received", "1000").await;
         assert_eq!(invoice["status"], "paid", "{invoice}");
@@ -312,9 +309,8 @@ async fn one_honest_gateway_of_four_shows_a_busy_shop_its_payment() {
     shop.linger().await;
 
     shop.become_busy();
-    let id = shop.invoice(3).await;
-    let in_time = shop.created_at(&id).await;
-    honest.show(&shop.committee.certify(shop.transfer(&id, 1000), in_time));
+    let (id, receipt) = shop.invoice_paid_in_time(3).await;
+    honest.show(&receipt);
     let has_ended = async || {
         let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
         (invoice["status"] != "open").then_some(invoice)
@@ -335,9 +331,7 @@ async fn an_invoice_does_not_expire_when_every_gateway_hides_its_payment() {
         shop.linger().await;
 
         shop.become_busy();
-        let id = shop.invoice(3).await;
-        let in_time = shop.created_at(&id).await;
-        shop.committee.certify(shop.transfer(&id, 1000), in_time);
+        let (id, _) = shop.invoice_paid_in_time(3).await;
         let is_judged = async || {
             let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
             (invoice["status"] != "open" || !invoice["hold"].is_null()).then_some(invoice)

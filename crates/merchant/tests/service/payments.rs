@@ -170,11 +170,7 @@ async fn dust_is_counted_but_stores_no_receipt_and_queues_no_webhook() {
 #[tokio::test]
 async fn an_outage_past_the_deadline_makes_nobody_late() {
     let mut shop = Shop::open().await;
-    let id = shop.invoice(3).await;
-    let in_time = shop.get(&format!("/v1/invoices/{id}")).await["created_at"]
-        .as_u64()
-        .unwrap();
-    let receipt = shop.committee.certify(shop.transfer(&id, 1000), in_time);
+    let (id, receipt) = shop.invoice_paid_in_time(3).await;
     shop.stop().await;
     tokio::time::sleep(Duration::from_millis(3100)).await;
 

@@ -20,9 +20,7 @@ impl Shop {
     /// An invoice that is paid in time, and the receipt, which no feed shows. No read ends in between.
     async fn invoice_paid_in_secret(&self) -> (String, Receipt) {
         self.hold_all_reads(true);
-        let id = self.invoice(1).await;
-        let in_time = self.created_at(&id).await;
-        let receipt = self.committee.certify(self.transfer(&id, 1000), in_time);
+        let (id, receipt) = self.invoice_paid_in_time(1).await;
         (id, receipt)
     }
 
@@ -102,9 +100,11 @@ async fn a_frozen_customers_payment_holds_no_other_invoice_and_covers_none() {
 async fn an_invoice_whose_own_payment_is_undecided_is_held_alone() {
     let shop = Shop::open().await;
     shop.hold_all_reads(true);
+    shop.committee.defers_reads.send_replace(true);
     let [contested, unpaid] = [shop.invoice(1).await, shop.invoice(1).await];
     let in_time = shop.created_at(&contested).await;
     let receipt = shop.committee.certify(shop.freeze(&contested), in_time);
+    shop.committee.defers_reads.send_replace(false);
 
     assert_eq!(shop.verdict(&contested).await["hold"], "unreconciled");
     shop.invoice_once(&unpaid, "status", "expired").await;
