@@ -776,7 +776,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1820](Z1820-an-hsm-never-comes-back.md) | 2 | after its HSM was away, a wallet signed nothing until its restart | Fixed |
 | [Z1821](Z1821-a-proof-stops-an-account.md) | 2 | after a `cancel`, one lying gateway stopped an account | Fixed |
 | [Z1822](Z1822-a-full-disk-ruined-the-settings.md) | 2 | On a full disk, `lantern merchant key` ruined the settings | Fixed |
-| [Z1823](Z1823-a-small-withdrawal-hung.md) | 3 | With no quorum, a withdrawal of less than the reserve hung, and got 503 | Open |
+| [Z1823](Z1823-a-small-withdrawal-hung.md) | 3 | With no quorum, a withdrawal of less than the reserve hung, and got 503 | Partly fixed |
 | [Z1824](Z1824-a-hung-hsm-outlasts-the-timeout.md) | 3 | while its HSM hung, a command ignored its timeout | Fixed |
 | [Z1825](Z1825-a-link-in-capitals.md) | 3 | a link in capitals lost its terms | Fixed |
 | [Z1826](Z1826-more-doubtful-files.md) | 3 | more doubtful payout files were paid | Fixed |

@@ -1,8 +1,6 @@
 # Z1823: With no quorum, a withdrawal of less than the reserve hung, and got 503
 
-> 2027-01-09, `8c27150a`. Rank 3. **Open.**
-
-The fix below was undone, with its test, since it caused [Z2015](Z2015-one-approved-withdrawal-of-less-than-the.md), which was worse.
+> 2027-01-09, `8c27150a`. Rank 3. **Partly fixed.**
 
 **Found by** a model, as a tester of `8c27150a`.
 
@@ -10,8 +8,11 @@ The fix below was undone, with its test, since it caused [Z2015](Z2015-one-appro
 
 **Cause.** Whether the recipient's account is open was read apart from whether it is frozen, with no limit of its own, and no way to ask later.
 
-**Fix.** Both are one question, which is asked again until a quorum answers. A payout that then proves too small for a new account stays `unsigned`, and says so.
+**Fix.** A repeat is answered from the books, as in a batch.
 
-**Cost.** Its recipient is read twice a second, until it is cancelled or that account is opened.
+**What failed.** A first fix took a new one too, and asked about its recipient later. It kept that question in the payout's `problem`, which a limit overwrites and an approval clears. That caused [Z2015](Z2015-one-approved-withdrawal-of-less-than-the.md), which was worse, so it was undone.
+A safe one needs a field of its own, in the books and the send log, that signing itself checks. Until then, a new one is refused, and can be repeated.
 
-**Test.** `a_small_withdrawal_is_taken_with_no_quorum_and_signed_only_for_an_open_account`, in [`guards.rs`](../../crates/merchant/tests/service/guards.rs).
+**Cost.** One more query for a withdrawal of less than the reserve.
+
+**Tests.** `the_repeat_of_a_small_withdrawal_is_answered_with_no_quorum`, in [`guards.rs`](../../crates/merchant/tests/service/guards.rs). Beside it, `a_small_withdrawal_is_taken_with_no_quorum` is expected to fail.

@@ -12,4 +12,6 @@ By reading, that lasts until someone else opens that account.
 - **Cause:** `PayoutWrite::open` overwrites the problem `UNVETTED` with the limit's reason, and `approve` clears that. So nothing ever reads the recipient. By reading, the check for a frozen one is lost too.
 - **Before:** does not show it; it answers 503. **Control:** `CONTROL=1` has no pause, and gets 400.
 
-The fix of Z1823 was undone, so such a withdrawal is refused again. The project has no test of this.
+The fix of Z1823 was undone, so such a withdrawal is refused again.
+
+**Test.** `no_approval_sends_a_withdrawal_that_is_too_little_to_open_its_account`, in [`guards.rs`](../../crates/merchant/tests/service/guards.rs). It fails with that fix put back.

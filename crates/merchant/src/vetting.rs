@@ -43,8 +43,10 @@ impl Merchant {
         requests: Vec<Payout>,
     ) -> Result<Vec<Result<Payout, Error>>, Error> {
         // Callers repeat a batch to see how it stands, and the books answer a repeat whatever its recipient's state.
+        // One of less than the reserve would otherwise need a quorum.
+        let reserve = self.client.network().parameters().reserve;
         let mut repeats = HashSet::new();
-        if requests.len() > 1 {
+        if requests.len() > 1 || requests.iter().any(|it| it.amount < reserve) {
             let ids: Vec<_> = requests.iter().map(|request| request.id).collect();
             repeats.extend(
                 self.books
@@ -55,7 +57,6 @@ impl Merchant {
             );
         }
 
-        let reserve = self.client.network().parameters().reserve;
         let mut checked = Vec::new();
         let mut wanted = HashMap::new();
         for request in requests {

@@ -1,12 +1,13 @@
 //! What must hold a payout back, and what must outlast the books.
 
 use crate::{
-    gateway::{key, now},
-    shop::{Shop, eventually, path_of},
+    gateway::{Committee, key, now},
+    shop::{NO_REFERENCE, Shop, eventually, path_of},
 };
 use lantern_client::{Client, Payment, Wallet};
-use lantern_merchant::records::Amount;
-use serde_json::json;
+use lantern_merchant::{Scope, records::Amount};
+use lantern_protocol::Transfer;
+use serde_json::{Value, json};
 use std::time::Duration;
 
 /// Z1561 and Z1693.
@@ -132,4 +133,83 @@ async fn a_daily_limit_counts_what_was_paid_before_it_was_set() {
             shop.restart().await;
         }
     }
+}
+
+/// A shop on a network where it takes 5.00 to open an account.
+async fn with_a_reserve() -> Shop {
+    Shop::funded_on(Committee::with_reserve(500), 10_000).await
+}
+
+fn open_the_recipient(shop: &Shop) {
+    let opening = Transfer {
+        recipient: key(8).address(),
+        ..shop.transfer(NO_REFERENCE, 500)
+    };
+    shop.committee.certify(opening, now());
+}
+
+/// The answer to a withdrawal of less than that, while no quorum answers.
+async fn withdraw_little_in_an_outage(shop: &mut Shop) -> Value {
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(10));
+    shop.restart().await;
+    shop.treasury_once("signing").await;
+    shop.hold_all_reads(true);
+    let terms = json!({"recipient": key(8).address(), "amount": "499"});
+    let answer = shop.insist("/v1/payouts", "small", terms).await;
+    shop.hold_all_reads(false);
+    answer
+}
+
+/// Z2015. Validators would refuse it, and every later payout would wait behind it.
+#[tokio::test]
+async fn no_approval_sends_a_withdrawal_that_is_too_little_to_open_its_account() {
+    let mut shop = with_a_reserve().await;
+    shop.config.limits.per_day = Some(Amount(100));
+    let approver = shop.add_key("finance", &[Scope::Approve]).await;
+    let answer = withdraw_little_in_an_outage(&mut shop).await;
+    let approve = async |path: &str| {
+        let path = format!("{path}/approve");
+        let ask = async || shop.post_as(&approver, &path, "k", json!({})).await;
+        eventually(async || ask().await.get("approved_by").map(drop)).await
+    };
+    if answer["retry"] != true {
+        approve(&path_of(&answer)).await;
+    }
+    let terms = json!({"recipient": key(7).address(), "amount": "600"});
+    let later = path_of(&shop.insist("/v1/payouts", "later", terms).await);
+    approve(&later).await;
+    shop.once(&later, "status", "confirmed").await;
+    assert_eq!(shop.sent(), [600]);
+
+    open_the_recipient(&shop);
+    let small = shop.withdraw("small", 499).await;
+    approve(&small).await;
+    shop.once(&small, "status", "confirmed").await;
+}
+
+/// Z1823.
+#[tokio::test]
+async fn the_repeat_of_a_small_withdrawal_is_answered_with_no_quorum() {
+    let mut shop = with_a_reserve().await;
+    open_the_recipient(&shop);
+    let paid = shop.paid("small", 499).await;
+    assert_eq!(withdraw_little_in_an_outage(&mut shop).await, paid);
+    let unopened = json!({"recipient": key(7).address(), "amount": "499"});
+    assert_eq!(
+        shop.insist("/v1/payouts", "small", unopened).await["code"],
+        "key_reused"
+    );
+}
+
+/// This much of Z1823 is open.
+#[tokio::test]
+#[should_panic(expected = "a small withdrawal was not taken")]
+async fn a_small_withdrawal_is_taken_with_no_quorum() {
+    let mut shop = with_a_reserve().await;
+    open_the_recipient(&shop);
+    let answer = withdraw_little_in_an_outage(&mut shop).await;
+    assert_ne!(
+        answer["code"], "unavailable",
+        "a small withdrawal was not taken"
+    );
 }
