@@ -19,3 +19,15 @@ An instance that is paused late in a long write holds the other up for one more 
 ## Test
 
 `a_busy_writer_is_left_alone_and_a_stalled_one_is_undone`, in [`database.rs`](../../crates/merchant/tests/service/database.rs).
+
+## 30,000 refunds
+
+A model ran real processes: two instances, their books in PostgreSQL behind a relay that adds 0.5 ms each way, and the send log in a table. It queued 30,000 refunds during a halt, resumed, and asked for one withdrawal. The four cores were shared with builds and tests.
+
+| Build | Queueing | From resuming until all were confirmed | Writes undone | Each paid once |
+|---|---|---|---|---|
+| `aade21d3` | 1,446 s | 25 s | 0 | Yes |
+
+The last column compares both accounts' balances by quorum reads, and counts the slots, refunded invoices and events.
+
+An earlier run was ended before it had a result. Nearly all of the time goes on queueing: each request is a write of its own, so at that distance the service takes a steady 20 a second.

@@ -13,5 +13,6 @@ Its books are the same whether the hidden payment was made before that end or af
 The time of the oldest record was rejected as a floor, since the missing payment may be the shop's first. `dated=recorded` is still given.
 
 **Test.** [`z1692_upgrade_refuses_old_statements.py`](../../check/open-bugs/services/z1692_upgrade_refuses_old_statements.py) shows it. It needs a build of `619b9194`, so it is played by hand.
+In CI, `older_books_that_lack_a_payment_give_the_periods_before_it`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs), takes that time out of its books, and is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof covers only a service that had no quorum's answer after the period, and does not show that other books hold no evidence, such as an invoice that expired since.

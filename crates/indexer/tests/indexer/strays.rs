@@ -19,7 +19,8 @@ async fn on_clickhouse() -> Option<World> {
 
 /// While the indexer is down, a `table` gets three of its four commits again from a stray insert. If it `loses`, it also
 /// loses the other one. Then all of its parts are merged. The scrub is held, as it would be far away in a long history.
-async fn statement_after_strays(table: &str, loses: bool) {
+/// The strays come by way of another table if they `are_attached`.
+async fn statement_after_strays(table: &str, loses: bool, are_attached: bool) {
     let Some(world) = on_clickhouse().await else {
         return;
     };
@@ -63,8 +64,24 @@ async fn statement_after_strays(table: &str, loses: bool) {
     let second = on_shard(&shard, &second).await;
     let second = second.trim();
     let lose = format!("ALTER TABLE {table} DETACH PART '{second}'");
+    let copy = |to| format!(" INSERT INTO {to} SELECT * FROM {table} WHERE _part != '{second}'");
+    if are_attached {
+        let create = format!("CREATE TABLE other AS {table}");
+        let attach = format!("ALTER TABLE {table} ATTACH PARTITION MONTH FROM other");
+        run_all(
+            &shard,
+            &[
+                &create,
+                &copy("other"),
+                "OPTIMIZE TABLE other FINAL",
+                &attach,
+            ],
+        )
+        .await;
+    } else {
+        run_all(&shard, &[&copy(table)]).await;
+    }
     let steps = [
-        &*format!(" INSERT INTO {table} SELECT * FROM {table} WHERE _part != '{second}'"),
         if loses { &lose } else { "SELECT 1" },
         &format!("SYSTEM START MERGES {table}"),
         &format!("OPTIMIZE TABLE {table} PARTITION MONTH FINAL"),
@@ -78,10 +95,16 @@ async fn statement_after_strays(table: &str, loses: bool) {
 #[tokio::test]
 async fn an_older_part_that_is_lost_beside_a_stray_insert_hides_nothing_even_after_a_merge() {
     tokio::join!(
-        statement_after_strays("keys", true),
-        statement_after_strays("transfers", true),
-        statement_after_strays("keys", false),
+        statement_after_strays("keys", true, false),
+        statement_after_strays("transfers", true, false),
+        statement_after_strays("keys", false, false),
     );
+}
+
+/// U21.
+#[tokio::test]
+async fn a_part_that_is_attached_by_hand_and_merged_does_not_pass_for_older_rows() {
+    statement_after_strays("keys", true, true).await;
 }
 
 #[tokio::test]

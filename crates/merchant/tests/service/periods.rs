@@ -256,3 +256,31 @@ async fn a_backdated_payment_changes_no_period_that_has_ended() {
     shop.once("/v1/account", "received", "1500").await;
     assert_eq!(eventually(&period).await, given, "a past period changed");
 }
+
+/// Z1692 is open. Books of `619b9194` do not say when they were last whole.
+#[tokio::test]
+#[should_panic(expected = "a whole period is refused after the upgrade")]
+async fn older_books_that_lack_a_payment_give_the_periods_before_it() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.linger().await;
+    shop.committee
+        .certify(shop.transfer(NO_REFERENCE, 500), now());
+    shop.once("/v1/account", "missing", "500").await;
+    let is_given = async |shop: &Shop| {
+        shop.linger().await;
+        !shop
+            .text("/v1/statement.csv?until=2020-01-01")
+            .await
+            .starts_with('{')
+    };
+    assert!(is_given(&shop).await);
+
+    shop.stop().await;
+    shop.execute("UPDATE history_cursors SET cursor = replace(cursor, 'whole_at', 'unknown')")
+        .await;
+    shop.start().await;
+    assert!(
+        is_given(&shop).await,
+        "a whole period is refused after the upgrade"
+    );
+}
