@@ -165,3 +165,36 @@ async fn another_program_that_reads_the_sqlite_file_holds_up_nothing() {
     let log = std::fs::metadata(folder.join("history.sqlite-wal")).unwrap();
     assert!(log.len() < 128 << 20);
 }
+
+/// Z2140. The new checkpoint is smaller than the one that the indexer has proved.
+#[tokio::test]
+async fn what_is_paid_after_an_accepted_loss_is_not_skipped() {
+    let world = World::new().await;
+    let indexer = Indexer::start(&world);
+    world.pay(10);
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+    // The proof is saved within two seconds. A slow machine can only hide the bug.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let database = indexer.crash().await;
+
+    world.accept_loss();
+    world.add_archive();
+    let paid = world.transfer(20, 21, 500);
+    world.publish(world.certify(vec![paid], 1, &[]));
+    world.prune();
+    let indexer = Indexer::on(&world, database, &[]);
+    let path = format!("accounts/{}/statement.csv?since=1", paid.recipient);
+    let statement = async || {
+        indexer
+            .fetch(&path)
+            .await
+            .error_for_status()
+            .ok()?
+            .text()
+            .await
+            .ok()
+    };
+    let statement = eventually("a statement", statement).await;
+    assert!(statement.contains(&paid.id().to_string()), "{statement}");
+}
