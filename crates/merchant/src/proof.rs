@@ -10,19 +10,21 @@
 //! - One that was missing, and has been found. So while any is missing, a payment counts as found unless every witness of
 //!   the read that showed the loss says that it settled later.
 //!
+//! So could one that the ledger has lost. While the books exceed the ledger, their latest payments are asked about too.
+//!
 //! If no validator answers, as through gateways that are too old, the bounds only widen. They close at a pause in payments.
 
 use crate::{
     Error, Merchant,
     books::{Books, Comparison, Progress},
     now,
-    records::Totals,
+    records::{Payment, Totals},
     undecided,
 };
 use lantern_client::Client;
 use lantern_protocol::{Address, CreditsQuery, Lack, Millis, Reckoning, Slot};
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, timeout};
 
 /// The most payments that are kept from one read to the next, to be asked about again.
@@ -30,6 +32,9 @@ const MAX_KEPT: usize = CreditsQuery::LIMIT;
 
 /// How long a first start waits for the validators.
 const MARK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Picks the payments among which lost ones are looked for, through the number `$1`.
+const LATEST: &str = "WHERE number <= $1 ORDER BY number DESC LIMIT 4096";
 
 type Paid = (Slot, u64);
 
@@ -73,6 +78,8 @@ pub struct Proof<'a> {
     /// The new payments that the opening balance may hold, and those that may have been missing.
     maybe_old: Vec<Paid>,
     maybe_found: Vec<Paid>,
+    /// The payments that the ledger may have lost.
+    maybe_lost: Vec<Paid>,
     /// What validators have yet to be asked about.
     unasked: Vec<Slot>,
     /// Whether they answered the last time, if they have been asked.
@@ -99,7 +106,7 @@ impl<'a> Proof<'a> {
             unsure.clone_from(&progress.unsettled);
         }
         let kept = unsure.iter().chain(&progress.suspects);
-        Ok(Self {
+        let mut proof = Self {
             unasked: kept.map(|&(slot, _)| slot).collect(),
             sure: before
                 .explained()
@@ -113,8 +120,33 @@ impl<'a> Proof<'a> {
             unsure,
             maybe_old: Vec::new(),
             maybe_found: Vec::new(),
+            maybe_lost: Vec::new(),
             was_answered: None,
-        })
+        };
+        if proof.progress.exceeds_ledger {
+            proof.question_the_latest().await?;
+        }
+        Ok(proof)
+    }
+
+    /// Takes as unsure the payments that were lost at the last read, and all the latest if those do not explain this one.
+    async fn question_the_latest(&mut self) -> Result<(), Error> {
+        let counters = self.reckoning.balance.counters;
+        let mut lost = BTreeSet::from_iter(self.progress.lost.iter().copied());
+        let expected = self.before.explained() + self.before.missing;
+        if lost.is_empty() || counters.credited + sum(lost.clone()) < expected {
+            let last = [self.last_before().into()];
+            let latest: Vec<Payment> = self.merchant.books.select(LATEST, &last).await?;
+            lost.extend(latest.iter().map(|it| (it.slot(), it.amount)));
+        }
+        self.maybe_lost = Vec::from_iter(lost.clone());
+
+        self.take_payments().await?;
+        self.unsure.iter().for_each(|paid| _ = lost.remove(paid));
+        self.sure = self.sure.saturating_sub(sum(lost.clone()));
+        self.unasked.extend(lost.iter().map(|&(slot, _)| slot));
+        self.unsure.extend(lost);
+        Ok(())
     }
 
     /// Takes in the payments that have been recorded since the last call. Bounds what is lacking beyond what was missing.
@@ -235,6 +267,8 @@ impl<'a> Proof<'a> {
         let mut progress = self.progress.clone();
         progress.compared = self.number;
         self.note_settled(&mut progress);
+        progress.lost = std::mem::take(&mut self.maybe_lost);
+        progress.lost.retain(|it| !self.reckoning.is_settled(it.0));
         let suspected = self.note_suspects(&mut progress);
 
         let most = lack.at_most.max(lack.at_least);

@@ -69,6 +69,9 @@ pub struct Progress {
     /// Whether the last read lacked payments that the books have, as after validators have accepted a loss.
     #[serde(default)]
     pub exceeds_ledger: bool,
+    /// Those of them that are known, and that no quorum has settled since.
+    #[serde(default)]
+    pub lost: Vec<(Slot, u64)>,
 }
 
 impl Progress {
@@ -133,8 +136,16 @@ pub struct Comparison {
 }
 
 impl Comparison {
+    /// Whether the ledger has lost payments that are yet to be named. Those could cover any other.
+    fn is_blind(&self) -> bool {
+        self.progress.exceeds_ledger && self.lack.at_most < 0
+    }
+
     /// The most that the books can lack, of what was paid before the read began.
     pub(super) fn most_lacking(&self) -> u128 {
+        if self.is_blind() {
+            return u64::MAX.into();
+        }
         let cover = self.progress.cover(&self.before);
         cover.saturating_add_signed(self.lack.at_most)
     }
@@ -250,7 +261,8 @@ impl Books {
         Ok(all.filter(|it| it.1 <= time).map(|it| it.0).collect())
     }
 
-    /// Notes what `comparison` shows, unless the books have been restored or compared since it began. Says whether it did.
+    /// Notes what `comparison` shows, unless the books have been restored or compared since it began. Says whether
+    /// invoices may be judged by it.
     pub async fn reconcile(&self, comparison: &Comparison) -> Result<bool, Error> {
         let (before, mut next) = (&comparison.before, comparison.progress.clone());
         let mut write = self.write().await?;
@@ -268,8 +280,12 @@ impl Books {
         let counted_twice = (before.counted_twice + surplus).min(totals.opening_balance);
         // Or else the ledger has gone back.
         let has_gone_back = surplus > 0 && (has_shrunk || next.exceeds_ledger);
-        next.exceeds_ledger = has_gone_back || counted_twice < before.counted_twice + surplus;
-        if comparison.missing() == 0 {
+        next.exceeds_ledger = has_gone_back
+            || counted_twice < before.counted_twice + surplus
+            || !next.lost.is_empty();
+        // The read that first shows that proves nothing else. The next asks which payments are lost.
+        let is_valid = comparison.progress.exceeds_ledger || !next.exceeds_ledger;
+        if is_valid && !comparison.is_blind() && comparison.missing() == 0 {
             next.whole_at = comparison.began;
         }
         if counted_twice > totals.counted_twice && !has_gone_back {
@@ -278,9 +294,11 @@ impl Books {
         }
 
         let is_news = comparison.missing() > totals.missing;
-        totals.missing = comparison.missing();
-        totals.reconciled_at = Some(comparison.began);
-        if comparison.raises_doubt {
+        if is_valid {
+            totals.missing = comparison.missing();
+            totals.reconciled_at = Some(comparison.began);
+        }
+        if comparison.raises_doubt || comparison.is_blind() || !is_valid {
             write.doubt().await?;
         } else if comparison.most_lacking() == 0 && totals.doubted_at == before.doubted_at {
             totals.doubted_at = None;
@@ -301,7 +319,7 @@ impl Books {
         keep(&mut write.db, &next).await?;
         note(&mut write.db, CREDITED, comparison.credited).await?;
         write.commit().await?;
-        Ok(true)
+        Ok(is_valid)
     }
 
     /// What the account had been credited, by the last read that was compared with the books.

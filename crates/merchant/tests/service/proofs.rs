@@ -253,3 +253,51 @@ async fn an_old_payment_does_not_stand_in_for_a_hidden_deposit() {
         "a hidden deposit went unreported"
     );
 }
+
+/// The ledger loses a payment of `amount` for good, and then an invoice for 10.00 is paid, which no feed shows.
+async fn assert_held_after_a_loss(amount: u64, is_running: bool) {
+    let shop = Shop::funded(1_000).await;
+    let lost = *shop.pay(NO_REFERENCE, amount).transfer();
+    shop.once("/v1/account", "received", &(1_000 + amount).to_string())
+        .await;
+    shop.linger().await;
+    shop.committee.defers_reads.send_replace(!is_running);
+    shop.committee
+        .ledger
+        .send_modify(|it| _ = it.remove(&lost.slot()));
+    shop.committee.places.lock().unwrap().restart();
+    if is_running {
+        shop.says_once("/health", "The ledger lacks").await;
+        shop.linger().await;
+    }
+    let (id, receipt) = shop.invoice_paid_in_secret().await;
+    assert_eq!(
+        shop.verdict(&id).await["status"],
+        "open",
+        "a lost payment covered a new one"
+    );
+    shop.show(&receipt);
+    shop.invoice_once(&id, "status", "paid").await;
+
+    let unpaid = shop.invoice(1).await;
+    shop.invoice_once(&unpaid, "status", "expired").await;
+    shop.says_once("/health", "The ledger lacks").await;
+    shop.committee.certify(lost, now());
+    shop.says_once("/health", "ok\n").await;
+}
+
+/// Z2142.
+#[tokio::test]
+async fn a_payment_that_the_ledger_has_lost_covers_no_new_one() {
+    tokio::join!(
+        assert_held_after_a_loss(5_000, false),
+        assert_held_after_a_loss(1_000, true)
+    );
+}
+
+/// This much of Z2142 is open.
+#[tokio::test]
+#[should_panic(expected = "a lost payment covered a new one")]
+async fn a_loss_that_no_read_has_shown_covers_no_new_payment() {
+    assert_held_after_a_loss(1_000, false).await;
+}
