@@ -20,4 +20,4 @@ Nothing.
 
 ## Tests
 
-None.
+`a_roster_that_every_honest_operator_has_revoked_never_opens`, in `traps/rosters.rs`, is expected to fail.

@@ -114,6 +114,25 @@ fn a_bond_that_one_validator_is_shown_must_be_finished_though_operators_have_swi
     opens(&mut cluster, HONEST, &a);
 }
 
+/// Bug U31.
+#[test]
+#[should_panic(expected = "a revoked roster opens")]
+fn a_roster_that_every_honest_operator_has_revoked_never_opens() {
+    let mut cluster = with_the_liar(old_network());
+    let [draft, _] = rivals(&cluster);
+    let pocketed = pocket_bond(&mut cluster, &draft);
+    HONEST.iter().for_each(|&id| cluster.approve(id, None));
+    cluster.run(100);
+    assert!(HONEST.iter().all(|&id| bond(&cluster, id).is_none()));
+
+    (HONEST.iter()).for_each(|&id| cluster.show_roster(LIAR, id, pocketed));
+    help(&mut cluster, HONEST, &draft, 4);
+    assert!(
+        cluster.rosters(0).id() != draft.id(),
+        "a revoked roster opens"
+    );
+}
+
 #[test]
 fn a_validator_that_alone_holds_a_bond_gives_way_to_a_later_one() {
     let mut cluster = with_the_liar(old_network());
