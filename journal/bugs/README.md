@@ -840,3 +840,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2100](Z2100-a-delivery-brings-no-relay.md) | 2 | A delivery brings no relay, so it gets 503 until somebody pays or reads | Fixed |
 | [Z2140](Z2140-an-indexer-skips-payments-after-a-loss.md) | 2 | After an accepted loss, a restarted indexer skipped new payments and called itself complete | Fixed |
 | [Z2142](Z2142-a-lost-payment-covers-a-new-one.md) | 2 | After an accepted loss, a shop expired an invoice that was paid in time | Partly fixed |
+| [Z2160](Z2160-a-tenure-that-is-told-late-keeps-its-fence.md) | 1 | A tenure that reached its peers late kept its fence | Fixed |

@@ -14,7 +14,7 @@ The word had no date, so only a process that began after the *start* counted as 
 
 The witness holds the time of the word. With no anchor, a rival whose fence is after that forces a recovery. A first try allowed the usual margin of 2Δ, and the trap's standby fitted into that.
 
-The word is dated no later than the start, by peers' clocks. So a word that is given on a fast clock still covers a standby that begins before both.
+At first the word was dated no later than the start, by peers' clocks. So one that was given on a fast clock still covered a standby that began before both. Now the witness also holds the machine's uptime at the word, which no clock's setting moves. The word is dated no later than the peers' time, less its age.
 
 ## What it cost
 
@@ -22,4 +22,4 @@ A word that is given within 2Δ of a stray process's fence does not cover it, an
 
 ## Tests
 
-`a_word_covers_no_standby_that_begins_after_it`, in `crates/sim/tests/traps/rivals.rs`, with the planted bug `a-word-covers-a-later-standby`. The model had assumed this rule, and now shows that it is needed.
+`a_word_covers_no_standby_that_begins_after_it`, in `crates/sim/tests/traps/rivals.rs`, with the planted bugs `a-word-covers-a-later-standby` and `a-word-has-no-age`. The model had assumed this rule, and now shows that it is needed.

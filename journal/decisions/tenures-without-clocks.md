@@ -19,7 +19,7 @@ Tenures already form one order, since each is signed above all that its signer w
 
 - A trusted start signs and lodges a tenure like any other. That deleted `pass_over_rival`, the one way to sign after joining.
 - A voter stops for any greater tenure. That deleted a comparison of times. A random number in the field that only anchors use keeps two from being equal, so the wire is unchanged.
-- A tenure is signed only for a fence that has not passed. That compares a clock with its own earlier reading.
+- A tenure is signed only for a fence that has not passed. That compares a clock with its own earlier reading. Since Z2160, peers must also hold it in time.
 - A key file names the leaving that it follows, by its place in that order. That deleted its date.
 - Every leaving is above all before it, and the next enrolment waits until `2f + 1` peers hold it. That came later, with Z1987, Z1988 and Z1991.
 

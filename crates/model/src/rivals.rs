@@ -6,7 +6,7 @@ use stateright::{Model, Property};
 
 /// If both vote, an honest peer can show one of them a greater tenure.
 pub const ONE_STOPS: &str = "one stops";
-/// The process that nothing can stop has made up for all that the other had signed when its own tenure was.
+/// The process that nothing can stop has made up for all that the other had signed when an honest peer first held its own tenure.
 pub const NOTHING_EARLIER_IS_MISSED: &str = "nothing earlier is missed";
 
 /// No tenure is later than this, which keeps the search finite.
@@ -34,6 +34,8 @@ pub enum Flaw {
     WordHasNoDate,
     /// A process signs for a fence that has passed (bug Z1860).
     FenceLasts,
+    /// A fence counts though it had passed when the first honest peer was told (bug Z2160).
+    TellsLate,
 }
 
 /// Its `since`, and its nonce.
@@ -48,8 +50,8 @@ struct Process {
     has_joined: bool,
     /// Whether the other has voted since its fence, or since its operator's word was last true.
     misses: bool,
-    /// Whether that was so when it signed.
-    missed_at_signing: bool,
+    /// Whether that was so when it signed, or first told an honest peer.
+    missed_at_telling: bool,
 }
 
 impl Process {
@@ -118,11 +120,15 @@ impl Model for Scenario {
                 it.own = Some((since <= LATEST).then_some((since, nonce))?);
                 it.told = [false; 2];
                 it.misses &= is_trusted || has(Flaw::FenceLasts);
-                it.missed_at_signing = it.misses;
+                it.missed_at_telling = it.misses;
             }
             Step::Ask(peer) => {
                 if !it.has_joined {
                     next.held[peer] = next.held[peer].max(it.own);
+                    if it.misses && !is_trusted && it.told == [false; 2] && !has(Flaw::FenceLasts) {
+                        it.missed_at_telling = true;
+                        it.own.take_if(|_| !has(Flaw::TellsLate));
+                    }
                     it.told[peer] = true;
                 }
                 it.shown = it.shown.max(next.held[peer]);
@@ -140,7 +146,7 @@ impl Model for Scenario {
                 world.unstoppable().count() < 2
             }),
             Property::always(NOTHING_EARLIER_IS_MISSED, |_, world: &World| {
-                world.unstoppable().all(|it| !it.missed_at_signing)
+                world.unstoppable().all(|it| !it.missed_at_telling)
             }),
         ]
     }

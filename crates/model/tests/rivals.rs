@@ -13,7 +13,7 @@ fn one_of_two_stops() {
     }
 }
 
-/// Bugs Z1715, Z1716, Z1860 and Z1985.
+/// Bugs Z1715, Z1716, Z1860, Z1985 and Z2160.
 #[test]
 fn each_rule_is_needed() {
     for (trusted, weakened, property) in [
@@ -21,6 +21,7 @@ fn each_rule_is_needed() {
         (1, TrustTellsNobody, ONE_STOPS),
         (1, WordLasts, NOTHING_EARLIER_IS_MISSED),
         (1, WordHasNoDate, NOTHING_EARLIER_IS_MISSED),
+        (0, TellsLate, NOTHING_EARLIER_IS_MISSED),
         (0, FenceLasts, NOTHING_EARLIER_IS_MISSED),
     ] {
         let flaw = Some(weakened);

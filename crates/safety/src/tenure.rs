@@ -115,6 +115,8 @@ pub(crate) struct Tenancy {
     enrolled_after: Option<WallTime>,
     /// Its operator's word about the disk, until it joins.
     word: Option<rivals::Word>,
+    /// The peers that have been found to lack our tenure, each with the fence that had passed when it first held that.
+    laggards: BTreeMap<ValidatorId, Option<WallTime>>,
     /// What tells this process's tenures from any other's.
     nonce: u64,
 }
@@ -259,6 +261,9 @@ impl Safety {
                 // The key may have left its anchor since this log was written.
                 self.log_established(false);
             }
+            if self.rival_tenure().is_some() {
+                self.tenancy.laggards.values_mut().for_each(|it| *it = None);
+            }
             self.tenancy.is_undated = now.is_none();
             let known_at = match is_anchored {
                 true => Some(now.max(self.tenancy.enrolled_after).unwrap_or_default()),
@@ -336,7 +341,10 @@ impl Safety {
 
     /// The caller must not [join](Self::try_join) without this.
     pub fn is_tenure_lodged(&self) -> bool {
-        !self.tenancy.is_undated && !self.may_be_replaced() && self.held_at_once(Self::suffice)
+        !self.tenancy.is_undated
+            && !self.was_told_late()
+            && !self.may_be_replaced()
+            && self.held_at_once(Self::suffice)
     }
 
     /// Rule 7: whether answers that pass the `test` all held at one moment.

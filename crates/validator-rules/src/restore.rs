@@ -83,8 +83,10 @@ pub struct Restore {
     is_jump_unlisted: bool,
     /// If it doubts its disk: whether its operator trusts that.
     doubt: Option<bool>,
-    /// Whether it restarts on the word of `lantern trust`.
-    vouched_at: Option<WallTime>,
+    /// Whether it restarts on the word of `lantern trust`, with the time and the uptime at that.
+    vouched_at: Option<(WallTime, Millis)>,
+    /// The machine's uptime when the driver's steady clock read zero.
+    pub steady_from: Millis,
     list: List,
 }
 
@@ -132,6 +134,7 @@ impl Restore {
             is_jump_unlisted: false,
             doubt: None,
             vouched_at: None,
+            steady_from: 0,
             follows_break: false,
             list: List::Unread,
             first_id: decode(&secret(b"asks")[..8]).expect("eight bytes are a number"),
@@ -368,7 +371,9 @@ impl Restore {
         let (witness, start) = Witness::judge(&mut self.replay, testimony);
         self.doubt = (start == Start::Doubt).then_some(trusts_disk);
         self.vouched_at = match (start, testimony) {
-            (Start::Restart, Testimony::Vouched(_, time)) => Some(WallTime(time)),
+            (Start::Restart, Testimony::Vouched(_, (time, uptime))) => {
+                Some((WallTime(time), uptime))
+            }
             _ => None,
         };
         (witness, start)
@@ -396,8 +401,9 @@ impl Restore {
             None => safety.end_claims_doubt(),
         }
 
-        if let Some(time) = self.vouched_at {
-            safety.note_vouched(time);
+        if let Some((time, uptime)) = self.vouched_at {
+            let age = (self.steady_from + now.steady.0).saturating_sub(uptime);
+            safety.note_vouched(time, lantern_safety::Duration(age));
         }
         if is_unlisted {
             safety.log_note(UNKNOWN_RECEIPTS);

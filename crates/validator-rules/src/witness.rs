@@ -29,8 +29,8 @@ pub enum Testimony {
     },
     /// An operator's command has found that the log is whole, when it ended at this index.
     Word(u64),
-    /// The same, by `lantern trust` at this time. That also answers whatever doubt an anchor raises.
-    Vouched(u64, Millis),
+    /// The same, by `lantern trust` at this time of day and this uptime. That also answers whatever doubt an anchor raises.
+    Vouched(u64, (Millis, Millis)),
 }
 
 impl Testimony {

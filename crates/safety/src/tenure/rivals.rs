@@ -6,14 +6,14 @@
 //! 3. One that has joined never signs again without a new fence. If it is shown a greater tenure, it stops voting.
 //!    With no anchor, a later one counts as greater: the first tenure after a leaving outranks even those that come after it.
 //! 4. A fence that has passed does not cover what a rival has signed since. So no tenure is the first for such a fence, or outranks
-//!    a rival's with it.
+//!    a rival's with it. Nor does it count if `f + 1` peers first held our tenure more than Δ after it, since a rival may have voted until then.
 //!
 //! So of two processes that have joined, one holds the lesser tenure, and stops once it asks a peer that has the other.
 //! That is only a net. Nothing here stops a process that reaches none of those peers, and it may vote until it has asked one.
 
-use crate::{Record, Safety, WallTime, recovery::Loss};
+use crate::{Duration, Record, Safety, WallTime, recovery::Loss};
 use lantern_protocol::{
-    Verify as _,
+    ValidatorId, Verify as _,
     wire::{Tenure, Tenures},
 };
 
@@ -22,6 +22,8 @@ use lantern_protocol::{
 pub(super) struct Word {
     /// It says nothing of a process that began after this.
     pub given_at: WallTime,
+    /// How long before this start that was, by a clock that cannot be set.
+    age: Duration,
     /// Whether a tenure has passed it on.
     pub is_signed: bool,
 }
@@ -78,11 +80,12 @@ impl Safety {
             .max_by_key(|it| it.since)
     }
 
-    /// This start follows `lantern trust`, which ran at that time.
-    pub fn note_vouched(&mut self, given_at: WallTime) {
+    /// This start follows `lantern trust`, which ran at that time, and that `age` ago.
+    pub fn note_vouched(&mut self, given_at: WallTime, age: Duration) {
         let is_signed = false;
         self.tenancy.word = Some(Word {
             given_at,
+            age,
             is_signed,
         });
     }
@@ -90,7 +93,7 @@ impl Safety {
     /// The word came before this start, which `began` then by peers' clocks. Ours may have been fast.
     pub fn limit_word(&mut self, began: WallTime) {
         if let Some(word) = &mut self.tenancy.word {
-            word.given_at = word.given_at.min(began);
+            word.given_at = word.given_at.min(began - word.age);
         }
     }
 
@@ -115,7 +118,34 @@ impl Safety {
             .filter(|_| self.rival_tenure().is_none() && !self.tenancy.is_undated)
             .map(|own| WallTime(own.since));
         let fence = self.fence_to_request();
-        fence > signed_until && fence < Some(now) && !self.is_barred()
+        (fence > signed_until && fence < Some(now) || self.was_told_late()) && !self.is_barred()
+    }
+
+    /// Notes whether the `answer` of `peer`, which comes `now`, is its first to hold a tenure for our fence.
+    /// A peer is late only once, so a slow link cannot keep a recovery from ending. Nothing is verified, since `f` may say anything.
+    pub fn note_when_told(&mut self, peer: ValidatorId, answer: &Tenures, now: WallTime) {
+        let ours =
+            (answer.held.iter()).filter(|it| it.signer == self.me && !it.statement.is_farewell());
+        let since = ours.map(|it| WallTime(it.statement.since)).max();
+        match self
+            .fence_to_request()
+            .filter(|&fence| Some(fence) <= since)
+        {
+            None => _ = self.tenancy.laggards.entry(peer).or_default(),
+            Some(_) if self.tenancy.laggards.get(&peer) != Some(&None) => {}
+            Some(fence) if now <= fence + self.max_skew() => {
+                _ = self.tenancy.laggards.remove(&peer)
+            }
+            fence => _ = self.tenancy.laggards.insert(peer, fence),
+        }
+    }
+
+    pub(super) fn was_told_late(&self) -> bool {
+        let passed = self.tenancy.laggards.values().flatten();
+        passed
+            .filter(|&&it| Some(it) == self.fence_to_request())
+            .count()
+            > self.network.faults()
     }
 
     /// Stops voting for that rival's sake, until it has recovered. The caller must drop all work that it began as a voter,

@@ -462,10 +462,13 @@ fn a_trusted_start_on_a_fast_clock_passes_no_later_twin() {
 /// Bug Z1985. The word is true when it is given.
 #[test]
 fn a_word_covers_no_standby_that_begins_after_it() {
-    for has_standby in [true, false] {
+    for (has_standby, ahead) in [(true, 0), (false, 0), (true, 3_600_000), (false, 3_600_000)] {
         let mut cluster = honest_cluster();
         let standby = empty_twin(&mut cluster);
+        cluster.crash(0);
+        cluster.skew(0, ahead);
         cluster.stop_and_vouch(0);
+        cluster.skew(0, 0);
         if has_standby {
             cluster.start(standby);
             joins(&mut cluster, standby);
@@ -586,6 +589,11 @@ fn a_standby_that_was_cut_off_recovers_what_was_signed_meanwhile() {
     let standby = empty_twin(&mut cluster);
     (1..4).for_each(|peer| cluster.cut(standby, peer));
     cluster.start(standby);
+    recovers_what_is_signed_during_a_cut(&mut cluster, standby, false);
+}
+
+fn recovers_what_is_signed_during_a_cut(cluster: &mut Cluster, standby: Party, is_killed: bool) {
+    (1..4).for_each(|peer| cluster.cut(standby, peer));
     cluster.run(30_000);
 
     let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
@@ -593,11 +601,29 @@ fn a_standby_that_was_cut_off_recovers_what_was_signed_meanwhile() {
         let reply = cluster.ask(voter, Request::Vote(batch.clone()));
         matches!(reply, Some(Reply::Vote { .. }))
     };
-    assert!(vote(&mut cluster, 0));
+    assert!(vote(cluster, 0));
     cluster.crash(0);
+    if is_killed {
+        cluster.crash(standby);
+        cluster.start(standby);
+    }
     cluster.heal();
-    joins(&mut cluster, standby);
-    assert!(!vote(&mut cluster, 1), "a forgotten vote can still count");
+    joins(cluster, standby);
+    assert!(!vote(cluster, 1), "a forgotten vote can still count");
+}
+
+/// Bug Z2160. The standby is cut off only once it has signed its tenure, which outranks the first process's for ever.
+#[test]
+fn so_does_one_whose_tenure_reached_its_peers_late() {
+    for is_killed in [false, true] {
+        let mut cluster = honest_cluster();
+        let standby = empty_twin(&mut cluster);
+        cluster.start(standby);
+        assert!(cluster.run_until(60_000, |it| {
+            it.is_running(standby) && it.validator(standby).safety().tenure_of(0).is_some()
+        }));
+        recovers_what_is_signed_during_a_cut(&mut cluster, standby, is_killed);
+    }
 }
 
 #[test]

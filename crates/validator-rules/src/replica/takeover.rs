@@ -40,6 +40,7 @@ impl Replica {
         question: TenureQuestion,
         answer: Tenures,
     ) -> bool {
+        self.safety.note_when_told(peer, &answer, self.now.wall);
         self.safety.take_tenures(peer, question, answer)
     }
 
