@@ -185,8 +185,10 @@ fn a_copys_tenure_erases_no_leaving() {
         let standby = empty_twin(&mut cluster);
         for peer in 1..4 {
             cluster.say_farewell(peer);
-            cluster.anchor(peer);
             cluster.start(peer);
+            joins(&mut cluster, peer);
+            cluster.run(1_000);
+            cluster.anchor(peer);
             joins(&mut cluster, peer);
         }
         cluster.crash(0);
