@@ -439,9 +439,15 @@ async fn a_start_that_has_no_room_for_its_claim_prunes() {
         cluster
             .pay(&ALL, &cluster.run(1, run * 1_000..(run + 1) * 1_000, 1))
             .await;
+        // The first segment ends where the log did at the first checkpoint, so only a later one is sure to free it.
+        let least = match run {
+            7 => 1,
+            23 => 20_000,
+            _ => continue,
+        };
+        let is_made = async || (cluster.status(0).await.checkpoint >= least).then_some(());
+        eventually("a checkpoint", is_made).await;
     }
-    let may_prune = async || (cluster.status(0).await.checkpoint > 2_000).then_some(());
-    eventually("a checkpoint", may_prune).await;
     cluster.kill(&[0]);
     cluster.name_anchor(0, Some(&postgres.url()));
     cluster.succeeds(0, "anchor setup", "is ready");
