@@ -22,4 +22,4 @@ One more small query on each shard for each search, which was not measured. The 
 
 ## Tests
 
-The tester's script no longer shows it. CI has no test of it yet: one was written, and fails without the fix, but it also ran out of time on a starved machine.
+The tester's script no longer shows it. Its test is marked Z1840, in `crates/indexer/tests/indexer/volumes.rs`.

@@ -20,4 +20,4 @@ Nothing.
 
 ## Tests
 
-The tester's script no longer shows it. CI has no test of it yet: one was written, and fails without the fix, but it also ran out of time on a starved machine.
+The tester's script no longer shows it. Its test is marked Z1842, in `crates/indexer/tests/indexer/volumes.rs`.

@@ -20,4 +20,4 @@ An operator must change the setting, and the modes of what is there already.
 
 ## Tests
 
-No test in CI runs the two units on one folder.
+The one marked Z1844, in `crates/cli/tests/validator/vaults.rs`, runs a validator with the unit's umask, and checks the vault's modes. It does not run systemd.

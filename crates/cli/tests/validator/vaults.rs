@@ -7,7 +7,12 @@ use crate::{
 };
 use lantern_indexer::VaultAddress;
 use lantern_node::Config;
-use std::{fs, num::NonZeroU32, path::PathBuf};
+use std::{
+    fs,
+    num::NonZeroU32,
+    os::unix::fs::MetadataExt as _,
+    path::{Path, PathBuf},
+};
 
 /// A network that prunes all but its last few runs. Validator 3 copies to a folder, which is not there yet.
 async fn with_a_vault() -> (Cluster, PathBuf) {
@@ -81,6 +86,33 @@ async fn a_validator_whose_vault_stays_away_stops_voting_and_loses_no_receipt() 
     eventually("pruning", async || (!first.exists()).then_some(())).await;
     eventually("voting", async || cluster.get(3, "/ready").await).await;
     assert_filled_from(&cluster, 0, vec![VaultAddress::folder(folder)]).await;
+}
+
+/// Whether every user may read all that is under `folder`.
+fn is_public(folder: &Path) -> bool {
+    fs::read_dir(folder).unwrap().flatten().all(|entry| {
+        // A draft may have been renamed since it was listed.
+        entry.metadata().ok().is_none_or(|it| match it.is_dir() {
+            true => it.mode() & 0o5 == 0o5 && is_public(&entry.path()),
+            false => it.mode() & 0o4 != 0,
+        })
+    })
+}
+
+/// Z1844. An indexer's unit has another user and another group.
+#[tokio::test]
+async fn every_user_can_read_a_folder_vault_that_is_written_as_the_unit_says() {
+    let unit = include_str!("../../../../deploy/lantern-validator.service");
+    let (_, advice) = unit.split_once("ReadWritePaths=FOLDER and UMask=").unwrap();
+    let (mut cluster, folder) = with_a_vault().await;
+    cluster.kill(&[3]);
+    fs::create_dir(&folder).unwrap();
+    cluster.start(3, &format!("umask {}", &advice[..4]));
+    eventually("voting", async || cluster.get(3, "/ready").await).await;
+    pay_runs(&cluster, 0..2).await;
+    let marker = cluster.path(3, "store/copied-to");
+    eventually("a parcel", async || fs::read(&marker).ok()?.pop()).await;
+    assert!(fs::read_dir(&folder).unwrap().count() > 0 && is_public(&folder));
 }
 
 /// Z1045.

@@ -7,11 +7,11 @@ use crate::{
 };
 use lantern_indexer::Database;
 
-fn new_shard(world: &World) -> String {
+pub fn new_shard(world: &World) -> String {
     shards(&new_database(world)).remove(0)
 }
 
-fn start(world: &World, shards: &[&String]) -> Indexer {
+pub fn start(world: &World, shards: &[&String]) -> Indexer {
     let shards = shards.iter().copied().cloned().collect();
     Indexer::on(world, Database::ClickHouse(shards), &[])
 }
