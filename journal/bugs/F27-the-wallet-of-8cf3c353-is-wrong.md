@@ -15,6 +15,6 @@ While a closed lane holds money, it pays nothing, and says that the funds may be
 
 **The tester's idea for a fix.** Narrow D168, and tell users to upgrade every device before a thaw.
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+Nobody has tried to fix it yet. The fault is in that release's program, so no test of this build can show it.
 
 This is also U16.

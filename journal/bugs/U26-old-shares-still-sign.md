@@ -20,4 +20,4 @@ Nothing.
 
 ## Tests
 
-None.
+`a_replaced_holder_takes_nothing_even_with_anothers_old_backup`, in `crates/cli/tests/signing/holders.rs`, is expected to fail.

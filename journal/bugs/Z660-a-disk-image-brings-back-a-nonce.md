@@ -16,6 +16,6 @@ The file is now in `/dev/shm`, which must be a tmpfs. The cost: a holder needs L
 
 ## What is left
 
-A snapshot of the whole machine, taken between a holder's two visits, has the same state as one that must sign. So it signs whichever request it is then shown, with the nonce that it has committed to. Only state outside the machine, or another signing scheme, could prevent that. No test shows it.
+A snapshot of the whole machine, taken between a holder's two visits, has the same state as one that must sign. So it signs whichever request it is then shown, with the nonce that it has committed to. Only state outside the machine, or another signing scheme, could prevent that. `a_machine_that_goes_back_with_its_memory_brings_back_no_nonce` is expected to fail. In it, a ticket whose removal does nothing stands for the snapshot.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since a signing scheme that keeps a nonce between two visits is our choice.

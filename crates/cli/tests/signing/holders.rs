@@ -71,6 +71,24 @@ fn two_of_three_pay_and_a_replaced_holder_signs_only_with_old_shares() {
     assert_eq!(net.balance(shop), 100_000 + 10_800);
 }
 
+/// Bug U26.
+#[test]
+#[should_panic(expected = "the leaver took money")]
+fn a_replaced_holder_takes_nothing_even_with_anothers_old_backup() {
+    let net = Net::start(AS_LOCALNET);
+    let script = examples();
+    let replace = script.last().unwrap();
+    run(
+        &net,
+        &(script[..3].concat() + "cp -a security backup\n" + replace),
+    );
+    let (cold, leaver) = (cold(&net), net.address("bob"));
+    net.run(&format!("draft {leaver} 400 --from {cold}")).ok();
+    sign_by(&net, ["legal", "backup"], "draft.json");
+    net.run("finish signed.json");
+    assert_eq!(net.balance(cold), 50_000, "the leaver took money");
+}
+
 #[test]
 fn no_repeat_or_copy_gets_a_holder_to_use_a_nonce_or_a_slot_twice() {
     let net = Net::start(AS_LOCALNET);
@@ -219,9 +237,8 @@ async fn holders_thaw_a_contest_and_take_back_what_is_no_longer_held() {
     assert!(net.run(&thaw).ok()["transfer"].is_null());
 }
 
-/// Bug Z660. An image brings back the very files, inodes and all. A link that is made again stands for that.
-#[test]
-fn a_disk_that_goes_back_brings_back_no_nonce() {
+/// Leaves `request.json` and `fork` waiting for one nonce of the holder `finance`, whose files are copied to `image`.
+fn with_a_forked_request() -> Net {
     let net = Net::start(AS_LOCALNET);
     run(&net, &examples()[..3].concat());
     let (cold, shop) = (cold(&net), net.address("shop"));
@@ -231,6 +248,30 @@ fn a_disk_that_goes_back_brings_back_no_nonce() {
     run(&net, "cp request.json fork; cp -a finance image");
     sign(&net, "legal", "request.json").ok();
     sign(&net, "security", "fork").ok();
+    net
+}
+
+/// What is left of bug Z660. A snapshot of memory also undoes the removal of the nonce's ticket, so here that is put off.
+#[test]
+#[should_panic(expected = "it used a nonce twice")]
+fn a_machine_that_goes_back_with_its_memory_brings_back_no_nonce() {
+    let net = with_a_forked_request();
+    run(
+        &net,
+        r#"printf '%s\n' '#include <fcntl.h>' '#include <string.h>' '#include <unistd.h>' \
+               'int unlink(const char *path) { return strstr(path, "/lantern-nonce-") ? 0 : unlinkat(AT_FDCWD, path, 0); }' |
+               cc -shared -fPIC -o snapshot.so -x c -
+           LD_PRELOAD=$PWD/snapshot.so lantern holder sign request.json --yes --wallet finance --passphrase-file passphrase
+           rm finance/*; cp -a image/* finance"#,
+    );
+    let again = sign(&net, "finance", "fork").lines.pop().unwrap();
+    assert!(again["signature"].is_null(), "it used a nonce twice");
+}
+
+/// Bug Z660. An image brings back the very files, inodes and all. A link that is made again stands for that.
+#[test]
+fn a_disk_that_goes_back_brings_back_no_nonce() {
+    let net = with_a_forked_request();
     sign(&net, "finance", "request.json").ok();
 
     run(&net, "rm finance/*; cp -a image/* finance");
