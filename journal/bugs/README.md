@@ -836,6 +836,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2018](Z2018-a-given-up-transfer-is-still-paid.md) | 3 | A given-up transfer is still paid, if the skipped lane's opening was signed and lost | Fixed |
 | [Z2020](Z2020-more-expired-links-are-paid-with-no.md) | 3 | More expired links are paid, with no reference | Fixed |
 | [Z2022](Z2022-a-returned-withdrawal-that-was-refunded-is.md) | 2 | A returned withdrawal that was refunded is credited to its customer too | Fixed |
+| [Z2120](Z2120-a-slow-reader-is-told-of-a-loss.md) | 2 | A feed said that money was proved missing, and then showed all of it | Fixed |
+| [Z2125](Z2125-a-long-timeout-ends-at-once.md) | 3 | A very long `timeoutMs` made every TypeScript call fail at once | Fixed |
 | [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Fixed |
 | [Z2100](Z2100-a-delivery-brings-no-relay.md) | 2 | A delivery brings no relay, so it gets 503 until somebody pays or reads | Fixed |
 | [Z2140](Z2140-an-indexer-skips-payments-after-a-loss.md) | 2 | After an accepted loss, a restarted indexer skipped new payments and called itself complete | Fixed |

@@ -21,6 +21,10 @@ import { slotBytes, slotName, type Slot, type Transfer } from "./transfer.ts";
 const PATIENCE_MS = 5000;
 /** How often a proof looks for payments that have come meanwhile. */
 const POLL_MS = 100;
+/** A feed has no backlog once its subscriber has waited for this many polls in a row, and got no payment. */
+const QUIET_POLLS = 30;
+/** A feed that is still busy after this many polls proves no loss. */
+const MAX_POLLS = 150;
 /** The most payments that are added up. After that, every gap is reported. */
 const MAX_HELD = 1 << 16;
 /** The most slots in one question. */
@@ -92,6 +96,10 @@ export class Gaps {
   /** The last cursor before each gap that is being checked. All but the first came after its read began, and share the next. */
   readonly #open: string[] = [];
   #wake = () => {};
+  /** The polls since the feed last showed a payment. */
+  #quietPolls = 0;
+  /** Whether the subscriber is busy with an event, so that nobody reads the feed. */
+  isUnread = false;
 
   constructor(
     network: Network,
@@ -120,6 +128,11 @@ export class Gaps {
     if (this.#held && this.#held.size > MAX_HELD) this.#held = undefined;
   }
 
+  /** Notes that the feed has shown payments, even if all were repeats. */
+  stir(): void {
+    this.#quietPolls = 0;
+  }
+
   /** Takes on a gap that came after `cursor`, if it can be checked. Says whether it did. */
   check(cursor: string): boolean {
     if (this.#held && this.#open.length < 2) this.#open.push(cursor);
@@ -140,12 +153,24 @@ export class Gaps {
       const isProved = await within(PATIENCE_MS, signal, prove).catch(() => false);
       if (!isProved && this.#missing() > 0n)
         await sleep(Math.max(this.#readAt + PATIENCE_MS - performance.now(), 0), signal);
-      const missing = isProved ? 0n : this.#missing();
+      const missing = isProved ? 0n : await this.#missingOnceQuiet(signal);
       if (!signal.aborted) yield { isGap: !isProved, missing, release: () => void this.#open.shift() };
     }
   }
 
-  /** What the subscriber is proved to lack. */
+  /** What the subscriber is proved to lack. Whatever is still unread in its feed must not count. */
+  async #missingOnceQuiet(signal: AbortSignal): Promise<bigint> {
+    this.stir();
+    for (let polls = 0; polls < MAX_POLLS && !signal.aborted && this.#missing() > 0n;) {
+      await sleep(POLL_MS, signal);
+      if (this.isUnread) continue;
+      polls++;
+      if (++this.#quietPolls >= QUIET_POLLS) return this.#missing();
+    }
+    return 0n;
+  }
+
+  /** What the subscriber lacks so far. */
   #missing(): bigint {
     if (!this.#held || !this.#isStated) return 0n;
     const sum = [...this.#held.values()].reduce((sum, { amount }) => sum + BigInt(amount), this.#opening);

@@ -3,6 +3,9 @@
 /** The longest that a loop over a stranger's list may keep the event loop to itself. */
 const SLICE_MS = 20;
 
+/** About 23 days. A timer takes any time over 2³¹ ms for 1 ms. */
+export const LONGEST_TIMEOUT_MS = 2e9;
+
 /** Resolves after `ms`, or as soon as `signal` aborts. */
 export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {

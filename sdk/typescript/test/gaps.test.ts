@@ -132,6 +132,31 @@ describe("a payment on its way is not called missing (Z800)", { concurrency: tru
   });
 });
 
+describe("a slow subscriber is told only of what its feed never shows (Z2120)", { concurrency: true }, () => {
+  for (const hidden of [undefined, "3"])
+    test(hidden ? "one payment" : "nothing", async (t) => {
+      const ledger = new Ledger();
+      for (let sequence = 0; sequence < 8; sequence++)
+        ledger.submit(
+          signTransfer(network, alice, { ...order(5), amount: "5", sender: alice.address, sequence }),
+        );
+      const url = await gateway(t, ledger, (it) =>
+        it.bundles ? { ...it, bundles: it.cursor === hidden ? [] : it.bundles, gap: it.cursor === "1" } : it,
+      );
+      const options = { cursor: "oldest", holding: { opening: 0n, transfers: [] } };
+      let storing: Promise<void> | undefined;
+      for await (const { gap, missing, cursor } of new Client(network, [url]).subscribe(
+        carol.address,
+        options,
+      )) {
+        if (gap || cursor !== "oldest") return assert.equal(missing, hidden && "5");
+        storing ??= sleep(7000);
+        await storing;
+      }
+      assert.fail("the feed ended");
+    });
+});
+
 // Bug W32.
 describe("a subscriber whose witness has no place", { concurrency: true }, () => {
   for (const isHidden of [true, false])

@@ -26,6 +26,14 @@ async function pruned(t: TestContext) {
 }
 
 describe("a wallet's calls", { concurrency: true }, () => {
+  test("may have more time than a timer can count (Z2125)", async (t) => {
+    for (const timeoutMs of [2 ** 31, Number.MAX_SAFE_INTEGER, Infinity]) {
+      const { ledger, url } = await pruned(t);
+      await open(t, [url], { timeoutMs, indexers: [await indexer(t, ledger)] }).pay(order(4));
+      assert.deepEqual(amounts(ledger), [1, 2, 3, 4]);
+    }
+  });
+
   test("end by the timeout, and say truly whether the payment is signed", async (t) => {
     const ledger = new Ledger();
     ledger.stalled = true;

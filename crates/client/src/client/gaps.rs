@@ -21,6 +21,12 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How often the proof looks for payments that have come meanwhile.
 const POLL: Duration = Duration::from_millis(100);
 
+/// A feed has no backlog once its subscriber has waited for this many polls in a row, and got no payment.
+const QUIET_POLLS: u32 = 30;
+
+/// A feed that is still busy after this many polls proves no loss.
+const MAX_POLLS: u32 = 150;
+
 /// The most payments that are added up, in about 7 MB. After that, every gap is reported.
 const MAX_HELD: usize = 1 << 16;
 
@@ -38,6 +44,8 @@ struct Held {
     credited: u128,
     /// Until then, what that read counted may still be on its way.
     due: Option<Instant>,
+    /// The polls since the feed last showed a payment, even a repeat.
+    quiet_polls: u32,
 }
 
 impl Held {
@@ -45,7 +53,7 @@ impl Held {
         (self.credited, self.due) = (credited, Some(Instant::now() + PATIENCE));
     }
 
-    /// What it is proved to lack.
+    /// What it lacks so far.
     fn missing(&self) -> u128 {
         let sum = |opening| opening + self.sums.values().sum::<u128>();
         (self.opening).map_or(0, |opening: u128| {
@@ -56,7 +64,8 @@ impl Held {
 
 /// A proof that is under way.
 struct Proof {
-    outcome: BoxFuture<'static, bool>,
+    /// How much is proved missing, unless the gap is disproved.
+    outcome: BoxFuture<'static, Option<u128>>,
     /// The last cursor before the gap.
     cursor: String,
 }
@@ -94,6 +103,7 @@ impl Gaps {
             return;
         };
         for transfer in transfers {
+            held.quiet_polls = 0;
             if held.slots.insert(transfer.slot()) {
                 held.payments.push((transfer.slot(), transfer.amount));
                 *held.sums.entry(transfer.recipient).or_default() += u128::from(transfer.amount);
@@ -119,12 +129,14 @@ impl Gaps {
         };
         let proof = timeout(PATIENCE, proof);
         let outcome = Box::pin(async move {
-            let is_proved = proof.await == Ok(true);
+            if proof.await == Ok(true) {
+                return None;
+            }
             let due = lock(&held).due;
-            if let Some(due) = due.filter(|_| !is_proved && lock(&held).missing() > 0) {
+            if let Some(due) = due.filter(|_| lock(&held).missing() > 0) {
                 sleep_until(due).await;
             }
-            is_proved
+            Some(missing_once_quiet(&held).await)
         });
         self.proof = Some(Proof { outcome, cursor });
         true
@@ -140,12 +152,29 @@ impl Gaps {
         let Some(proof) = &mut self.proof else {
             return pending().await;
         };
-        let is_proved = (&mut proof.outcome).await;
+        let missing = (&mut proof.outcome).await;
         self.proof = None;
         let next = self.next.take();
-        let is_gap = !is_proved || next.is_some_and(|cursor| !self.check(client, accounts, cursor));
-        is_gap.then(|| self.held.as_deref().map_or(0, |held| lock(held).missing()))
+        let is_gap =
+            missing.is_some() || next.is_some_and(|cursor| !self.check(client, accounts, cursor));
+        is_gap.then(|| missing.filter(|_| self.held.is_some()).unwrap_or(0))
     }
+}
+
+/// What `held` is proved to lack. Whatever is still unread in its feed must not count.
+///
+/// This counts polls and not time, since it runs only while the subscriber waits for the feed.
+async fn missing_once_quiet(held: &Mutex<Held>) -> u128 {
+    lock(held).quiet_polls = 0;
+    for _ in 0..MAX_POLLS {
+        let missing = lock(held).missing();
+        if missing == 0 || lock(held).quiet_polls >= QUIET_POLLS {
+            return missing;
+        }
+        sleep(POLL).await;
+        lock(held).quiet_polls += 1;
+    }
+    0
 }
 
 /// Whether `held` comes to hold every payment that was certified before this call.

@@ -121,6 +121,44 @@ async fn a_slow_read_leaves_the_feed_its_time() {
     assert_eq!(missing(subscribe(None, read).await).await, 0);
 }
 
+/// Bug Z2120. The rest of a backlog is read only once the subscriber has stored its beginning.
+#[tokio::test]
+async fn a_slow_subscriber_is_told_only_of_what_its_feed_never_shows() {
+    let lacks = async |credited| {
+        let (sender, mut feeds) = tokio::sync::mpsc::unbounded_channel();
+        let read = move |shown| {
+            _ = sender.send(shown);
+            std::future::ready(Counters {
+                credited,
+                ..Counters::default()
+            })
+        };
+        let mut payments = subscribe(None, read).await.holding(0, []);
+        let mut verdict = async || loop {
+            let paid = payments.try_next().await.unwrap();
+            if paid.gap {
+                return paid.missing;
+            }
+        };
+        // A second read shows that the first has been counted.
+        let second_read = async { feeds.recv().await.and(feeds.recv().await).unwrap() };
+        let shown = tokio::select! {
+            shown = second_read => shown,
+            _ = verdict() => return None,
+        };
+        sleep(Duration::from_secs(6)).await;
+        shown.send_replace(2);
+        Some(verdict().await)
+    };
+    // A stalled machine may use up the check's time before any read.
+    let lacks = async |credited| loop {
+        if let Some(missing) = lacks(credited).await {
+            return missing;
+        }
+    };
+    assert_eq!(tokio::join!(lacks(2), lacks(3)), (0, 1));
+}
+
 /// Bug F15.
 #[tokio::test]
 async fn a_gap_is_first_checked_from_the_oldest_cursor_as_from_none() {
