@@ -1,7 +1,7 @@
 // The browser wallet pays nothing that is no longer wanted, and never leaves a payment's end unsaid.
 
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
+import { describe, test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { formatLink, signLink, signTransfer } from "../src/index.ts";
 import { reference, shop } from "./support/harness.ts";
@@ -22,6 +22,17 @@ async function send(page: Page, to = carol.address, amount = "7"): Promise<void>
 async function loseSignal(page: Page): Promise<() => Promise<void>> {
   await page.route("**/v1/transfers", (route) => route.abort());
   return () => page.unroute("**/v1/transfers");
+}
+
+/** A wallet at its home page, with a payment that has stalled. */
+async function withPending(t: TestContext) {
+  const { ledger, url, page } = await setUp(t);
+  const { address } = await createFunded(page, url);
+  ledger.stalled = true;
+  await send(page);
+  await heading(page, "Not confirmed yet");
+  await press(page, "Go to wallet");
+  return { ledger, page, address };
 }
 
 const notice = (page: Page, name: RegExp) => page.getByRole("status").getByRole("button", { name });
@@ -106,12 +117,7 @@ describe("the browser wallet", { concurrency: 3 }, () => {
   });
 
   test("shows a pending payment at once, and does not let it be repeated by mistake", async (t) => {
-    const { ledger, url, page } = await setUp(t);
-    const { address } = await createFunded(page, url);
-    ledger.stalled = true;
-    await send(page);
-    await heading(page, "Not confirmed yet");
-    await press(page, "Go to wallet");
+    const { ledger, page, address } = await withPending(t);
     assert.deepEqual(await page.locator(".sum").allTextContents(), ["−7.00", "+100.00"]);
     assert.equal(await page.getByText("Complete").count(), 0);
     await look(page, "pending-home");
@@ -133,12 +139,7 @@ describe("the browser wallet", { concurrency: 3 }, () => {
   });
 
   test("lets a notice be dismissed for good, and still asks before it repeats that payment (T10)", async (t) => {
-    const { ledger, url, page } = await setUp(t);
-    const { address } = await createFunded(page, url);
-    ledger.stalled = true;
-    await send(page);
-    await heading(page, "Not confirmed yet");
-    await press(page, "Go to wallet");
+    const { ledger, page, address } = await withPending(t);
     await notice(page, /7\.00/).waitFor();
     assert.equal(await notice(page, /Dismiss/).count(), 0);
 
