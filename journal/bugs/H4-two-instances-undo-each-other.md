@@ -27,6 +27,8 @@ A model ran real processes: two instances, their books in PostgreSQL behind a re
 | Build | Queueing | From resuming until all were confirmed | Writes undone | Each paid once |
 |---|---|---|---|---|
 | `aade21d3` | 1,446 s | 25 s | 0 | Yes |
+| A debug build with the fix of Z2142, queued through a relay with no delay | 665 s | 23 s | 0 | Yes |
+| `f9e4f9f2`, on a tmpfs, queued with no relay and then restarted | 363 s | 28 s | 0 | Yes |
 
 The last column compares both accounts' balances by quorum reads, and counts the slots, refunded invoices and events.
 

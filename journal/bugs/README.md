@@ -840,6 +840,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2125](Z2125-a-long-timeout-ends-at-once.md) | 3 | A very long `timeoutMs` made every TypeScript call fail at once | Fixed |
 | [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Fixed |
 | [Z2100](Z2100-a-delivery-brings-no-relay.md) | 2 | A delivery brings no relay, so it gets 503 until somebody pays or reads | Fixed |
+| [Z2121](Z2121-a-database-that-is-not-utf8.md) | 2 | On a database that is not UTF-8, searches were wrong, or whole batches failed | Partly fixed |
+| [Z2122](Z2122-a-statement-opens-below-zero.md) | 3 | A statement opens below zero, if the account had sent money before `init` | Open |
 | [Z2140](Z2140-an-indexer-skips-payments-after-a-loss.md) | 2 | After an accepted loss, a restarted indexer skipped new payments and called itself complete | Fixed |
 | [Z2142](Z2142-a-lost-payment-covers-a-new-one.md) | 2 | After an accepted loss, a shop expired an invoice that was paid in time | Partly fixed |
 | [Z2160](Z2160-a-tenure-that-is-told-late-keeps-its-fence.md) | 1 | A tenure that reached its peers late kept its fence | Fixed |

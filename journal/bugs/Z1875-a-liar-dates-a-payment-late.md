@@ -17,4 +17,4 @@ Even that would miss a receipt that only the payer holds ([Z1832](Z1832-paid-in-
 **What it cost.** A lookup at each source for each such payment. If one is silent, that round's invoices expire 5 s later.
 
 **Its tests.** `an_invoice_does_not_expire_while_an_indexer_has_a_receipt_that_is_in_time`, in [`second_receipts.rs`](../../crates/merchant/tests/service/second_receipts.rs). Beside it, `an_invoice_does_not_expire_though_a_liar_answers_first_every_time` is expected to fail.
-[The script](../../check/open-bugs/services/z1875_a_liar_dates_a_payment_late.py) has no indexer, and its liar must now win that race by luck, so CI does not play it.
+[The script](../../check/open-bugs/services/z1875_a_liar_dates_a_payment_late.py) has no indexer, and its liar must now win that race by luck, so CI does not play it. In one run after the fix, one invoice of five expired. In one with an indexer added, none did.

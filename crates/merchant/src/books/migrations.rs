@@ -38,6 +38,15 @@ pub async fn migrate(db: &mut AnyConnection) -> Result<(), Error> {
         return Err(refusal(found));
     }
 
+    // One text that the server cannot store fails the write of every request beside it.
+    let narrow = "SELECT count(*) WHERE getdatabaseencoding() NOT IN ('UTF8', 'SQL_ASCII')";
+    if found == 0 && !sql::is_sqlite(db) && sql::count(db, narrow).await? > 0 {
+        return Err(Error::Setup(
+            "This database's encoding cannot store every text. Make one with ENCODING 'UTF8'."
+                .into(),
+        ));
+    }
+
     // Version 2 kept signed refunds in the wallet's folder, which this version never reads them from.
     let pending = "SELECT count(*) FROM refunds WHERE status IN ('unsigned', 'signed')";
     if found == 2 && sql::count(db, pending).await? > 0 {

@@ -1,5 +1,5 @@
 //! Patterns that find a word in a text, in either case. Neither database can be relied on to know cases beyond ASCII, so
-//! each letter is spelt out as a class, which SQLite's `GLOB` and PostgreSQL's `~` read alike.
+//! each letter's cases are spelt out. PostgreSQL gets alternatives, since under `SQL_ASCII` a class is one of bytes.
 
 /// How one database matches a text to a pattern.
 #[derive(Clone, Copy)]
@@ -31,9 +31,10 @@ impl Matcher {
             letter.to_uppercase().to_string(),
         ];
         let is_other = |case: &&String| case.chars().count() == 1 && !case.starts_with(letter);
-        let others: String = cases.iter().filter(is_other).cloned().collect();
+        let others = Vec::from_iter(cases.iter().filter(is_other).cloned());
         match self {
-            _ if !others.is_empty() => format!("[{letter}{others}]"),
+            Self::Glob if !others.is_empty() => format!("[{letter}{}]", others.concat()),
+            Self::Regex if !others.is_empty() => format!("(?:{letter}|{})", others.join("|")),
             Self::Glob if "*?[".contains(letter) => format!("[{letter}]"),
             Self::Regex if letter.is_ascii_punctuation() => format!("\\{letter}"),
             _ => letter.into(),

@@ -170,3 +170,64 @@ async fn a_busy_writer_is_left_alone_and_a_stalled_one_is_undone() {
     shop.paid("a", 100).await;
     assert!(db.execute("COMMIT").await.is_err());
 }
+
+/// Stops the service, and gives it an empty database with `encoding`.
+async fn move_to_encoding(shop: &mut Shop, encoding: &str) {
+    let name = format!("shop_{}", rand::random::<u64>());
+    shop.execute(&format!(
+        "CREATE DATABASE {name} ENCODING '{encoding}' LOCALE 'C' TEMPLATE template0"
+    ))
+    .await;
+    let (server, _) = shop.config.database.rsplit_once('/').unwrap();
+    shop.go_back_to(format!("{server}/{name}")).await;
+}
+
+/// Z2121.
+#[tokio::test]
+async fn books_are_made_only_where_any_text_can_be_stored_and_found() {
+    let mut shop = Shop::open().await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    move_to_encoding(&mut shop, "SQL_ASCII").await;
+    shop.start().await;
+    for (key, description) in [("a", "Müller"), ("b", "Книга")] {
+        shop.insist(
+            "/v1/invoices",
+            key,
+            json!({"amount": "5", "description": description}),
+        )
+        .await;
+    }
+    for (word, count) in [("MÜLLER", 1), ("книга", 1), ("ö", 0)] {
+        assert_eq!(
+            shop.count(&format!("/v1/invoices?q={word}")).await,
+            count,
+            "{word}"
+        );
+    }
+
+    move_to_encoding(&mut shop, "LATIN1").await;
+    let refusal = shop.merchant().await.err().unwrap().to_string();
+    assert!(refusal.contains("UTF8"), "{refusal}");
+}
+
+/// This much of Z2121 is open, so this expects a failure. `should_panic` would expect one on SQLite too.
+#[tokio::test]
+async fn books_that_are_in_latin_1_already_still_fail_on_other_letters() {
+    let mut shop = Shop::open().await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.execute("UPDATE pg_database SET encoding = pg_char_to_encoding('LATIN1') WHERE datname = current_database()").await;
+    shop.restart().await;
+    let terms = |description| json!({"amount": "5", "description": description});
+    assert_eq!(
+        shop.insist("/v1/invoices", "a", terms("Müller")).await["status"],
+        "open"
+    );
+    assert_eq!(
+        shop.insist("/v1/invoices", "b", terms("Łukasz")).await["code"],
+        "unavailable"
+    );
+}

@@ -284,3 +284,33 @@ async fn older_books_that_lack_a_payment_give_the_periods_before_it() {
         "a whole period is refused after the upgrade"
     );
 }
+
+/// Z2122 is open.
+#[tokio::test]
+#[should_panic(expected = "a balance from before the account's first payment")]
+async fn a_statement_opens_with_nothing_though_the_account_had_sent_money_before_the_books() {
+    let mut shop = Shop::open().await;
+    shop.go_back_to(shop.new_database().await).await;
+    shop.lose_outbox();
+    let paid = *shop.pay(NO_REFERENCE, 2_000).transfer();
+    let sent = lantern_protocol::Transfer {
+        sender: paid.recipient,
+        recipient: paid.sender,
+        sequence: 0,
+        amount: 1_275,
+        ..paid
+    };
+    shop.committee.certify(sent, now());
+    shop.config.opening_balance = 2_000;
+    (shop.config.opening_sequence, shop.config.opening_spent) = (1, 1_275);
+    shop.start().await;
+    shop.once("/v1/account", "counted_twice", "2000").await;
+    let path = "/v1/statement.csv?balances=true&until=2020-01-01";
+    let statement =
+        eventually(async || Some(shop.text(path).await).filter(|it| it.contains(",closing,")))
+            .await;
+    assert!(
+        !statement.contains("-12.75"),
+        "a balance from before the account's first payment"
+    );
+}
