@@ -845,3 +845,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2140](Z2140-an-indexer-skips-payments-after-a-loss.md) | 2 | After an accepted loss, a restarted indexer skipped new payments and called itself complete | Fixed |
 | [Z2142](Z2142-a-lost-payment-covers-a-new-one.md) | 2 | After an accepted loss, a shop expired an invoice that was paid in time | Partly fixed |
 | [Z2160](Z2160-a-tenure-that-is-told-late-keeps-its-fence.md) | 1 | A tenure that reached its peers late kept its fence | Fixed |
+| [Z2102](Z2102-other-accounts-use-up-a-first-try.md) | 2 | After a partition, reads and lookups miss certified transfers whose votes were not split | Partly fixed |
+| [Z2103](Z2103-an-outage-lengthens-a-frozen-backoff.md) | 2 | After a one-way cut, a certified transfer stays missed, and an abandoned opening stuck, for ten minutes | Fixed |
+| [Z2101](Z2101-an-undelivered-credit-is-called-no-funds.md) | 3 | Just after validators lose each other, money whose receipt is undelivered is called `insufficient_funds` | Open |
+| [Z2104](Z2104-a-late-batch-locks-a-refused-transfer.md) | 2 | A transfer that got `insufficient_funds` is paid unasked, or the gateway forwards its rival | Open |

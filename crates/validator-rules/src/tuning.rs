@@ -418,6 +418,14 @@ pub mod reads {
     /// collectors get a quorum's votes.
     pub const FIRST_TRY_OF_FROZEN: Duration = Duration(1_000);
 
+    /// Those votes may all be on other accounts, as when a partition ends. The try then goes on, but only for this long, since
+    /// a validator that refuses collectors' batches never learns what was in them.
+    pub const LONGEST_FIRST_TRY: Duration = Duration(30_000);
+
+    /// Nor does it go on among more than this many, or a flood of freezes would hold reads up. A hundred validators try that
+    /// many in about three seconds.
+    pub const MAX_FIRST_TRIES: usize = 1_024;
+
     /// A read's results are at least this far apart, since each costs a tree, and liars can make each cover a little more.
     pub const PART_INTERVAL: Duration = Duration(50);
 

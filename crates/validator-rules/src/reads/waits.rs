@@ -218,8 +218,9 @@ impl Waits {
                 if replica.index_if_frozen(slot.lane()) {
                     // A rival that nobody accepted must not hide a payment. One try shows whether that is so.
                     let frozen_at = replica.overdue().newly_frozen_at(&slot.lane());
-                    let is_worth_a_try = replica.overdue().finishing_time()
-                        < finishing_time + FIRST_TRY_OF_FROZEN
+                    let until = finishing_time + FIRST_TRY_OF_FROZEN;
+                    let is_worth_a_try = (replica.overdue().finishing_time() < until
+                        || replica.overdue().awaits_first_votes(&slot.lane(), until))
                         && replica.live_locks(&slot.lane()).next().is_some();
                     if let Some(frozen_at) = frozen_at.filter(|_| is_worth_a_try) {
                         let lists_until = found_at.min(frozen_at) + FIRST_TRY_OF_FROZEN;

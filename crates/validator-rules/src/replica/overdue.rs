@@ -15,9 +15,12 @@ use super::{
 };
 use crate::{
     Source,
-    tuning::{finish::TRIES_BEFORE_FAILING, reads::FIRST_TRY_OF_FROZEN},
+    tuning::{
+        finish::{TRIES_BEFORE_BACKOFF, TRIES_BEFORE_FAILING},
+        reads::{FIRST_TRY_OF_FROZEN, LONGEST_FIRST_TRY, MAX_FIRST_TRIES},
+    },
 };
-use lantern_protocol::{Address, Equivocation, Lane, Slot};
+use lantern_protocol::{Address, Batch, Equivocation, Lane, Slot};
 use lantern_safety::{Duration, Hasher, Instant, Locked, Map};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -87,6 +90,23 @@ impl Account {
     }
 }
 
+/// The first try of an account that was lately indexed as frozen.
+#[derive(Debug)]
+struct FirstTry {
+    at: Instant,
+    /// The same moment, in [`FinishingTime`].
+    began: Duration,
+    /// Whether a quorum has since voted on a batch with that account in it.
+    has_had_votes: bool,
+}
+
+impl FirstTry {
+    /// Whether it goes on beyond the usual `time`, as one of so `many`.
+    fn lacks_votes(&self, time: Duration, many: usize) -> bool {
+        !self.has_had_votes && many <= MAX_FIRST_TRIES && time < self.began + LONGEST_FIRST_TRY
+    }
+}
+
 type ByRecipient = Turns<Option<Address>, VecDeque<Lane>>;
 
 #[derive(Debug)]
@@ -99,8 +119,7 @@ pub(crate) struct Overdue {
     /// The sender's contest, the recipient, and the sender.
     rows: BTreeSet<(Contest, Address, Lane)>,
     frozen: usize,
-    /// The accounts that were lately indexed as frozen, each with when, and the `time` by which its first try should be over.
-    newly_frozen: BTreeMap<Lane, (Instant, Duration)>,
+    newly_frozen: BTreeMap<Lane, FirstTry>,
     pub(super) time: FinishingTime,
     failed_at: Option<Instant>,
 }
@@ -161,8 +180,12 @@ impl Overdue {
             if !account.is_frozen() {
                 // Every validator may hold the same lock, whatever else its sender has signed.
                 account.due = Some(now);
-                self.newly_frozen
-                    .insert(sender, (now, self.time.elapsed + FIRST_TRY_OF_FROZEN));
+                let first = FirstTry {
+                    at: now,
+                    began: self.time.elapsed,
+                    has_had_votes: false,
+                };
+                self.newly_frozen.insert(sender, first);
             } else if account.line != Line::Hopeless {
                 account.due.get_or_insert(now);
             }
@@ -222,7 +245,26 @@ impl Overdue {
 
     /// When such an account was indexed as frozen.
     pub fn newly_frozen_at(&self, sender: &Lane) -> Option<Instant> {
-        self.newly_frozen.get(sender).map(|&(at, _)| at)
+        self.newly_frozen.get(sender).map(|first| first.at)
+    }
+
+    /// Whether the account was frozen `before` that finishing time, and no quorum has voted on it yet.
+    pub fn awaits_first_votes(&self, sender: &Lane, before: Duration) -> bool {
+        self.newly_frozen.get(sender).is_some_and(|first| {
+            first.began < before && first.lacks_votes(self.time.elapsed, self.newly_frozen.len())
+        })
+    }
+
+    /// A quorum has voted on a collector's `batch`, for or against.
+    pub(super) fn on_quorum(&mut self, batch: &Batch) {
+        if self.newly_frozen.is_empty() {
+            return;
+        }
+        for transfer in batch.transfers() {
+            if let Some(first) = self.newly_frozen.get_mut(&transfer.lane()) {
+                first.has_had_votes = true;
+            }
+        }
     }
 
     /// Each such account, with each recipient of its locks.
@@ -246,8 +288,17 @@ impl Overdue {
     }
 
     pub(super) fn end_first_tries(&mut self) {
-        self.newly_frozen.retain(|sender, (_, until)| {
-            self.time.elapsed < *until && self.accounts.contains_key(sender)
+        let (time, many) = (self.time.elapsed, self.newly_frozen.len());
+        self.newly_frozen.retain(|sender, first| {
+            let Some(account) = self.accounts.get_mut(sender) else {
+                return false;
+            };
+            let goes_on = time < first.began + FIRST_TRY_OF_FROZEN || first.lacks_votes(time, many);
+            if !goes_on {
+                // Its tries have not backed off, so an outage may have added any number.
+                account.tries = account.tries.min(TRIES_BEFORE_BACKOFF + 1);
+            }
+            goes_on
         });
     }
 

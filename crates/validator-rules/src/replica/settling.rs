@@ -27,6 +27,9 @@ impl Replica {
         {
             let issued = lantern_safety::WallTime(certificate.header.issued);
             (self.overdue.time).on_certificate(self.now.steady, self.now.wall, issued);
+            if let Some(seen) = self.batches.get(&certificate.header) {
+                self.overdue.on_quorum(&seen.batch);
+            }
         }
         let Some(seen) = self.batches.get(&certificate.header) else {
             return;

@@ -143,3 +143,81 @@ fn a_certified_openings_receipt_is_not_denied_while_a_voter_lags() {
         cluster.run(3_000);
     }
 }
+
+/// Until this time, it gets no batch that pays this account. So only other accounts' locks are finished.
+struct LosesBatches(Box<dyn Machine>, u64, lantern_protocol::Address);
+
+impl Machine for LosesBatches {
+    fn handle(&mut self, now: Time, input: Input) {
+        if now.steady < self.1
+            && let Input::Request(_, frame) = &input
+            && let Request::Vote(signed) | Request::Finish(signed) = &frame.request
+            && (signed.batch.transfers().iter()).any(|it| it.recipient == self.2)
+        {
+            return;
+        }
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.0.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+/// Three validators vote for a payment to the shop by each of so many `payers`, and refuse its rival. For 25 s no quorum can vote
+/// on those again, and for a second more. Towards the end, collectors finish Bob's payments.
+fn certify_while_others_are_finished(payers: usize) -> (Cluster, SignedTransfer) {
+    let mut balances = vec![1_000, 1_000, 5, 5];
+    balances.resize(4 + payers, 1_000);
+    let mut cluster = Cluster::new(Founding::new(4, &balances, Parameters::default()));
+    let founding = cluster.founding.clone();
+    let pay =
+        |amount| Vec::from_iter((4..4 + payers).map(|it| founding.transfer(it, 0, SHOP, amount)));
+    for amount in [10, 11] {
+        let batch = cluster.batch(&pay(amount));
+        for &voter in HONEST {
+            let refusals = cluster.vote(voter, &batch).unwrap().1;
+            assert_eq!(refusals.is_empty(), amount == 10);
+        }
+    }
+    for id in 0..4 {
+        let (until, shop) = (cluster.time(id).steady + 26_000, founding.address(SHOP));
+        cluster.wrap(id, |inner| Box::new(LosesBatches(inner, until, shop)));
+    }
+    let end = cluster.time(0).steady + 25_000;
+    cluster.run(17_000);
+    for sequence in 0..4 {
+        refusal(&mut cluster, 3, founding.transfer(BOB, sequence, ALICE, 1));
+        assert!(cluster.run_until(2_000, |it| it.account(3, BOB).next > sequence));
+    }
+    cluster.run(end - cluster.time(0).steady);
+    (cluster, pay(10)[0])
+}
+
+/// Bugs Z2102 and Z2103.
+#[test]
+fn other_accounts_certificates_do_not_use_up_a_first_try() {
+    let (mut cluster, paid) = certify_while_others_are_finished(1);
+    assert!(!is_denied(&mut cluster, paid), "its receipt is denied");
+    assert_eq!(read(&mut cluster, SHOP).0, 15);
+}
+
+/// What is left of Z2102.
+#[test]
+#[should_panic(expected = "its receipt is denied")]
+fn nor_do_they_among_over_a_thousand_first_tries() {
+    let (mut cluster, paid) = certify_while_others_are_finished(1_025);
+    assert!(!is_denied(&mut cluster, paid), "its receipt is denied");
+}
+
+/// Bug Z2103.
+#[test]
+fn tries_that_were_made_in_an_outage_do_not_lengthen_a_frozen_accounts_backoff() {
+    let (mut cluster, _) = certify_while_others_are_finished(1_025);
+    let is_paid = |cluster: &Cluster| cluster.account(0, SHOP).balance == 5 + 10 * 1_025;
+    assert!(cluster.run_until(20_000, is_paid));
+}
