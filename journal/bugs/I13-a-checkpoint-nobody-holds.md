@@ -28,7 +28,7 @@ The fix missed a liar that does hold its checkpoint's state, and sends each blob
 indexer would learn no holes, ask no peer, and, if it was new, answer "not yet".
 
 The indexer now drops a state that only liars may hold as soon as more than `f` validators show another. The command tries such a checkpoint first, so it may audit the last but one while a new one spreads.
-`a_state_that_a_liar_sends_slowly_gives_way_to_one_that_is_surely_held` and a new assertion in `one_liar_cannot_make_an_audit_fail` each failed before. If no checkpoint that is surely held can be fetched, the command can still be kept waiting.
+`a_state_that_a_liar_sends_slowly_gives_way_to_one_that_is_surely_held` and a new assertion in `one_liar_cannot_make_an_audit_fail` each failed before. If no checkpoint that is surely held can be fetched, the command can still be kept waiting. `a_liar_that_alone_holds_a_state_cannot_draw_its_download_out`, in `cli/src/blobs.rs`, shows that, and is expected to fail.
 
 That older test also timed out now and then, [through a fault of its own](../replaced-tests.md#the-audits-test-pays-again-after-an-empty-checkpoint).
 

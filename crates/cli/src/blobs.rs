@@ -126,11 +126,14 @@ impl<'a, S: Source + 'a> Download<'a, S> {
 mod tests {
     use super::*;
     use futures_util::FutureExt as _;
+    use std::time::Duration;
 
     #[derive(Clone, Copy)]
     enum Fake {
         Honest,
         Silent,
+        /// Sends each blob just before it would time out.
+        Slow,
         Wrong,
     }
 
@@ -143,6 +146,10 @@ mod tests {
             match self {
                 Self::Honest => blobs().find(|blob| Digest::of(&[blob]) == name),
                 Self::Silent => std::future::pending().await,
+                Self::Slow => {
+                    tokio::time::sleep(Duration::from_secs(19)).await;
+                    Box::pin(Self::Honest.blob(name)).await
+                }
                 Self::Wrong => Some(Vec::new()),
             }
         }
@@ -167,6 +174,15 @@ mod tests {
         // Nothing here has a clock, so a download that waited for a silent source would never end.
         let taken = (0..10_000).find_map(|_| download.as_mut().now_or_never());
         assert!(taken.unwrap().unwrap().into_iter().eq(blobs()));
+    }
+
+    /// What is left of I13. Either outcome would do.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it still waits after an hour")]
+    async fn a_liar_that_alone_holds_a_state_cannot_draw_its_download_out() {
+        let sources = vec![Fake::Wrong, Fake::Wrong, Fake::Wrong, Fake::Slow];
+        let ended = tokio::time::timeout(Duration::from_secs(3_600), download(sources)).await;
+        assert!(ended.is_ok(), "it still waits after an hour");
     }
 
     #[tokio::test]
