@@ -15,12 +15,14 @@ Reads wait only for such a lock's [first try](Z1016-after-an-outage-reads-miss-a
 
 The first try also lasts until a collector's certificate shows a quorum's votes on a batch with that account in it.
 
+That alone failed `a_raced_restore_thaws_among_many_validators`: collectors batch nothing that they refuse, and among 100 its holder seldom has a turn. So a blocked payment needs no such votes, and the holder of an opening that is passed over collects them itself.
+
 **What is left.** That does not hold while over 1,024 accounts are in their first try, or beyond 30 s in which others are finished. Without the first bound, a flood of freezes would hold reads up for as long as it took to try them all.
 Without the second, a validator that refuses collectors' batches would never answer a read of that account.
 
 ## What it cost
 
-Such a read waits until its lock has had votes, as it does for any other lock.
+Such a read waits until its lock has had votes, as it does for any other lock. Each holder of an opening that is passed over may issue a batch for it. That was not measured under attack.
 
 ## Tests
 

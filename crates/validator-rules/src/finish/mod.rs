@@ -142,6 +142,7 @@ impl Finisher {
         }
 
         replica.count(Event::Overdue);
+        self.collect_openings(replica, &stuck);
         let batches = in_batches(replica, stuck, FEW);
         for (collector, mut room) in collectors {
             if collector == replica.me() {
@@ -162,6 +163,20 @@ impl Finisher {
                 self.rota
                     .expect_certificate(collector, replica.now().steady);
             }
+        }
+    }
+
+    /// Collects, out of turn, the votes on those `stuck` openings that collectors pass over. Reads wait for those votes.
+    fn collect_openings(&mut self, replica: &Replica, stuck: &[SignedTransfer]) {
+        let is_ours = |SignedTransfer { transfer, .. }: &SignedTransfer| {
+            transfer.slot().opens() && replica.overdue().is_passed_over(&transfer.lane())
+        };
+        let openings = Vec::from_iter(stuck.iter().copied().filter(is_ours));
+        if openings.is_empty() {
+            return;
+        }
+        for batch in in_batches(replica, openings, FEW) {
+            self.collector.gather(replica, replica.me(), &batch);
         }
     }
 

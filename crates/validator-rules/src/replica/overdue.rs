@@ -96,7 +96,8 @@ struct FirstTry {
     at: Instant,
     /// The same moment, in [`FinishingTime`].
     began: Duration,
-    /// Whether a quorum has since voted on a batch with that account in it.
+    /// Whether a quorum has since voted on a batch with that account in it. A blocked payment needs no such votes, since a
+    /// peer has refused it already.
     has_had_votes: bool,
 }
 
@@ -183,7 +184,8 @@ impl Overdue {
                 let first = FirstTry {
                     at: now,
                     began: self.time.elapsed,
-                    has_had_votes: false,
+                    has_had_votes: contest == Contest::Blocked
+                        && !sender.slot(account.locks.0).opens(),
                 };
                 self.newly_frozen.insert(sender, first);
             } else if account.line != Line::Hopeless {
@@ -253,6 +255,14 @@ impl Overdue {
         self.newly_frozen.get(sender).is_some_and(|first| {
             first.began < before && first.lacks_votes(self.time.elapsed, self.newly_frozen.len())
         })
+    }
+
+    /// Whether collectors have long finished others, and left this account out. They batch only what they can lock.
+    pub fn is_passed_over(&self, sender: &Lane) -> bool {
+        self.awaits_first_votes(
+            sender,
+            self.time.elapsed + Duration(1) - FIRST_TRY_OF_FROZEN,
+        )
     }
 
     /// A quorum has voted on a collector's `batch`, for or against.

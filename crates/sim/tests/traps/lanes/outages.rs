@@ -221,3 +221,22 @@ fn tries_that_were_made_in_an_outage_do_not_lengthen_a_frozen_accounts_backoff()
     let is_paid = |cluster: &Cluster| cluster.account(0, SHOP).balance == 5 + 10 * 1_025;
     assert!(cluster.run_until(20_000, is_paid));
 }
+
+/// Collectors batch only what they can lock. With `f` silent, a read needs the opening's one holder, which is seldom a collector.
+#[test]
+fn an_opening_that_every_collector_refuses_does_not_hold_up_reads() {
+    let founding = Founding::new(100, &[1_000, 1_000, 5, 5], Parameters::default());
+    let mut cluster = Cluster::new(founding);
+    let founding = cluster.founding.clone();
+    let up = Vec::from_iter(0..67);
+    (67..100).for_each(|id| cluster.crash(id));
+
+    assert_eq!(
+        refusal(&mut cluster, 0, founding.opening(ALICE, 1, 5)),
+        None
+    );
+    let payment = cluster.batch(&[founding.transfer(ALICE, 0, RIVAL, 30)]);
+    cluster.tell(cluster.client(), up.clone(), Request::Vote(payment));
+    let balance = cluster.read(ALICE, &up).expect("the read ends");
+    assert!(balance.counters.undecided);
+}
