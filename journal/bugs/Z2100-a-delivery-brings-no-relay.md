@@ -7,6 +7,8 @@
 A model found it, as a tester. One of four validators was dark, and a link between two others was down. One of those restarted, and stayed `joining`, though the gateway reached all three.
 Deliveries, short receipts, lists, views and `/ready` got 503 for as long as nobody paid or read.
 
+Three storms with no links between validators also left one behind that no quorum needed. With the fix, one run of each, on a debug build, did not show that.
+
 ## The cause
 
 Only a round, a read or a stranded lock had the gateway offer a relay.
