@@ -1661,3 +1661,12 @@ A model that wrote none of these changes read every hunk that removes a line, in
 | The replaced scripts of Z1832 and Z1844 | **Not judged.** This model found neither version of either, and their pages do not say what was changed. Z1832's test demands no refund and then `overlooked`, but on a mock gateway. Z2019's script, with `CONTROL=1`, plays that outage on real processes, outside CI. Z1844 has no test. |
 
 It did not read most hunks that only add lines, test files that are new since `619b9194`, unit tests inside source files, the planted bugs, or the simulator's and the lab's own code.
+
+## Changes after `aade21d3` that nobody has judged
+
+- Both SDKs' tests of odd links now demand that `??amount=1` be refused (Z2020).
+- `a_small_late_payment_that_is_no_dust_goes_back` pays 999, and not 1,000.
+- The merchant's mock gateway makes no read between an invoice and its backdated payment.
+- `a_start_that_has_no_room_for_its_claim_prunes` waits for a later checkpoint.
+- `the_first_recovery_after_a_leaving_fences_off_a_later_standby` demands that the process give way.
+- Two planted bugs gained a second edit, one was replaced, and six name new tests, since later rules hid them from their traps.
