@@ -3,7 +3,7 @@
 > 2027-01-02, `8fbde3f`. **Kept up to date.**
 
 Outside testing of `8fbde3f` found these, but for those whose id begins with Z, which turned up while we mended the others. Each page says how the bug showed, what caused it,
-how it was fixed, what that cost, and which test shows it. Those that are not wholly fixed are also under [Known issues](../../README.md#known-issues).
+how it was fixed, what that cost, and which test shows it. Those that are not wholly fixed are also under [Known issues](../../docs/known-issues.md).
 
 Rank 1 loses money or data, lets an outsider stop the network or a gateway, or is severe and cheap to mend. Rank 2 is the other wrong answers, hangs and holes. Rank 3 is the rest.
 
