@@ -144,6 +144,7 @@ impl Load {
         )?;
         let sdk = sdk::Plan {
             payers: std::mem::take(&mut rows.sdk_payers),
+            funders: std::mem::take(&mut rows.sdk_funders),
             clients: self.options.sdk_clients.unwrap_or(0),
             near: self.near.clone(),
             span,

@@ -28,16 +28,21 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 use std::collections::BTreeMap;
 
+/// A receipt that comes within this time is still of use at a till.
+const TIMELY: Micros = 2 * SECOND;
+
 /// The figures of a run. `docs/lab.md` defines each. One that is infinite or absent is `null`.
 #[derive(Debug, Serialize)]
 pub struct Figures {
     offered: u64,
     confirmed: u64,
     settled_per_s: Option<f64>,
+    timely_per_s: f64,
     confirm_ms: Spread,
     settle_ms: Spread,
     unstick_ms: Spread,
     read_ms: Spread,
+    read_bytes: Option<u64>,
     worst_10s_p99_ms: Option<f64>,
     #[serde(flatten)]
     sdk: SdkFigures,
@@ -185,6 +190,14 @@ impl Report {
             ));
         }
 
+        let missed = run.timeline.total().merchant_missed;
+        if missed > 0 {
+            violations.push(format!("merchants never saw {missed} confirmed payments"));
+        }
+        let is_missing = |gateway: &Node| run.histories.of([*gateway]).is_empty();
+        let missing = run.spec.gateways().filter(is_missing);
+        let missing = Vec::from_iter(missing.map(|gateway| gateway.to_string()));
+
         violations.extend(loads.iter().flat_map(|load| load.violations.clone()));
         let p99 =
             |load: &LoadSummary| (load.shard.index, load.timeline.total().confirm.spread().p99);
@@ -193,7 +206,11 @@ impl Report {
         let mut checked = loads.into_iter().map(|load| load.checked);
         let mut all = checked.next().expect("there is a load");
         checked.for_each(|other| all.merge(other));
-        let more = json!({ "ledgers_compared": ledgers.len(), "shard_p99_ms": by_shard });
+        let more = json!({
+            "ledgers_compared": ledgers.len(),
+            "gateways_missing": missing,
+            "shard_p99_ms": by_shard,
+        });
         let verdict = all.judge(&opening_ledger(opening, comparison)?, ledgers);
         violations.extend(verdict.violations());
         let figures = run.figures(Some(verdict), violations);
@@ -392,10 +409,12 @@ impl Merged {
             confirmed: total.confirm.finished,
             settled_per_s: median(honest.iter().filter_map(settled))
                 .map(|count| round(count / seconds.max(1e-3))),
+            timely_per_s: round(total.confirm.within(TIMELY) as f64 / seconds.max(1e-3)),
             confirm_ms: total.confirm.spread(),
             settle_ms: total.settle.spread(),
             unstick_ms: total.unstick.spread(),
             read_ms: total.read.spread(),
+            read_bytes: total.median_proof_bytes(),
             worst_10s_p99_ms: self.timeline.worst_10s_p99_ms(|second| &second.confirm),
             sdk: SdkFigures::new(&self.timeline),
             link_bytes_per_transfer: self

@@ -121,6 +121,8 @@ pub struct Rows {
     pub merchants: Vec<Wallet>,
     /// Funded wallets that send no row. Each pays once, through the SDK.
     pub sdk_payers: Vec<Wallet>,
+    /// More such wallets. Each funds one whose taps are timed.
+    pub sdk_funders: Vec<Wallet>,
 }
 
 impl Traffic {

@@ -247,7 +247,9 @@ fn sdk_wallets_and_their_merchants_are_timed_and_checked_beside_a_hung_gateway()
     assert_eq!(result["faults"], 1);
     assert_eq!(result["sdk_confirmed"], 30);
     assert!(evidence(&result, "P1 Confirmed") >= 230, "{result}");
-    for key in ["sdk_confirm_ms", "sdk_merchant_ms"] {
+    assert_eq!(result["taps"], 15);
+    assert_eq!(result["merchant_missed"], 0);
+    for key in ["sdk_confirm_ms", "sdk_merchant_ms", "tap_ms"] {
         assert!(result[key]["p9999"].is_number(), "{key}: {result}");
     }
 }

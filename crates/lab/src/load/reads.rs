@@ -58,6 +58,9 @@ async fn ask(run: &Run, url: &str, query: Query) -> Option<ReadProof> {
         .send()
         .await
         .ok()?;
-    let proof: ReadProof = response.json().await.ok()?;
-    proof.verify(&run.network, &query).is_ok().then_some(proof)
+    let body = response.bytes().await.ok()?;
+    let proof: ReadProof = serde_json::from_slice(&body).ok()?;
+    proof.verify(&run.network, &query).ok()?;
+    run.measure(run.clock.now(), |second| second.add_proof(body.len()));
+    Some(proof)
 }

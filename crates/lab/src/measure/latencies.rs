@@ -71,6 +71,11 @@ impl Latencies {
         }
     }
 
+    /// How much of the work surely took no longer than `limit`.
+    pub fn within(&self, limit: Micros) -> u64 {
+        self.buckets_us.range(..=limit).map(|(_, n)| n).sum()
+    }
+
     /// The mean of the slowest `percent` of the work, in milliseconds, unless some of it never finished.
     pub fn slowest_mean_ms(&self, percent: u64) -> Option<f64> {
         let count = (self.due * percent).div_ceil(100);
@@ -136,6 +141,7 @@ mod tests {
         assert!((990.0..=1_000.0).contains(&whole.spread().p99.unwrap()));
         assert!((500.0..508.0).contains(&whole.spread().p50.unwrap()));
         assert_eq!(whole.spread().max, Some(1_000.0));
+        assert!((492..=500).contains(&whole.within(500_000)));
         assert!((950.5..960.0).contains(&whole.slowest_mean_ms(10).unwrap()));
     }
 

@@ -2,6 +2,7 @@
 
 use super::{Latencies, Micros, SECOND};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
 
 /// What was due in one second, and how long it took.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -20,6 +21,12 @@ pub struct Second {
     pub sdk_confirm: Latencies,
     /// The same payments, until their merchants had.
     pub sdk_merchant: Latencies,
+    /// Payments by shipped wallets, from the call of `pay` until their merchants had verified them.
+    pub tap: Latencies,
+    /// Confirmed payments of both kinds that their merchants have not seen.
+    pub merchant_missed: u64,
+    /// How many of the reads' proofs had each size, in bytes.
+    pub proof_sizes: BTreeMap<u64, u64>,
     /// How many receipts were verified during this second, whenever they were due.
     pub receipts: u64,
     /// How many transfers were sent again during this second.
@@ -75,6 +82,23 @@ impl Timeline {
 }
 
 impl Second {
+    /// Notes a read's proof. Its size is rounded up, to keep summaries small.
+    pub fn add_proof(&mut self, bytes: usize) {
+        let bytes = bytes.next_multiple_of(64) as u64;
+        *self.proof_sizes.entry(bytes).or_default() += 1;
+    }
+
+    /// The median size of those.
+    pub fn median_proof_bytes(&self) -> Option<u64> {
+        let mut left = self.proof_sizes.values().sum::<u64>() / 2;
+        let (&bytes, _) = self.proof_sizes.iter().find(|&(_, &count)| {
+            let is_here = left < count;
+            left = left.saturating_sub(count);
+            is_here
+        })?;
+        Some(bytes)
+    }
+
     fn merge(&mut self, other: &Self) {
         self.confirm.merge(&other.confirm);
         self.settle.merge(&other.settle);
@@ -83,6 +107,11 @@ impl Second {
         self.lag.merge(&other.lag);
         self.sdk_confirm.merge(&other.sdk_confirm);
         self.sdk_merchant.merge(&other.sdk_merchant);
+        self.tap.merge(&other.tap);
+        self.merchant_missed += other.merchant_missed;
+        for (&bytes, count) in &other.proof_sizes {
+            *self.proof_sizes.entry(bytes).or_default() += count;
+        }
         self.receipts += other.receipts;
         self.resent += other.resent;
     }

@@ -116,6 +116,7 @@ impl Surge {
         };
         let rows = Rows {
             sdk_payers: Vec::new(),
+            sdk_funders: Vec::new(),
             rows: Box::new((0..count).map(row)),
             count,
             span,

@@ -62,6 +62,11 @@ impl History {
         self.used(from_ms, to_ms, |sample| sample.rules_cpu_ms)
     }
 
+    /// That thread's page faults.
+    pub fn rules_page_faults(&self, from_ms: Millis, to_ms: Millis) -> f64 {
+        self.used(from_ms, to_ms, |sample| sample.rules_page_faults)
+    }
+
     fn used(&self, from_ms: Millis, to_ms: Millis, since_last: impl Fn(&Sample) -> u32) -> f64 {
         let within = |pair: &[Sample]| {
             let overlap = pair[1]

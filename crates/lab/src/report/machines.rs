@@ -15,6 +15,7 @@ pub struct Machines(BTreeMap<String, Vec<(Millis, MachineTime)>>);
 struct Shares {
     busy_percent: f64,
     stolen_percent: f64,
+    worst_second_stolen_percent: f64,
 }
 
 /// The keys that a run gives of its machines.
@@ -28,6 +29,7 @@ pub struct MachineFigures {
 struct Stolen {
     median: f64,
     max: f64,
+    worst_second: f64,
 }
 
 impl Machines {
@@ -41,8 +43,15 @@ impl Machines {
         let shares = |samples: &[(Millis, MachineTime)]| {
             let before = samples.iter().rfind(|(at_ms, _)| *at_ms <= from_ms);
             let after = samples.iter().find(|(at_ms, _)| *at_ms >= to_ms);
-            let (_, first) = before.or(samples.first())?;
-            let (_, last) = after.or(samples.last())?;
+            let (first_ms, first) = before.or(samples.first())?;
+            let (last_ms, last) = after.or(samples.last())?;
+            let stolen_in_each_second = (samples.windows(2))
+                .filter(|pair| pair[0].0 >= *first_ms && pair[1].0 <= *last_ms)
+                .map(|pair| {
+                    let (from, to) = (pair[0].1, pair[1].1);
+                    let total = to.total.saturating_sub(from.total).max(1);
+                    round(100.0 * to.stolen.saturating_sub(from.stolen) as f64 / total as f64)
+                });
 
             let total = last
                 .total
@@ -52,6 +61,7 @@ impl Machines {
             Some(Shares {
                 busy_percent: percent(last.busy.saturating_sub(first.busy)),
                 stolen_percent: percent(last.stolen.saturating_sub(first.stolen)),
+                worst_second_stolen_percent: stolen_in_each_second.fold(0.0, f64::max),
             })
         };
         let machines: BTreeMap<_, _> = (self.0.iter())
@@ -62,6 +72,9 @@ impl Machines {
         let stolen_percent = median(stolen()).map(|median| Stolen {
             median,
             max: stolen().fold(0.0, f64::max),
+            worst_second: (machines.values())
+                .map(|shares| shares.worst_second_stolen_percent)
+                .fold(0.0, f64::max),
         });
         MachineFigures {
             machines,
@@ -74,15 +87,32 @@ impl fmt::Display for MachineFigures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let busiest = (self.machines.iter())
             .max_by(|(_, a), (_, b)| a.busy_percent.total_cmp(&b.busy_percent));
-        let (Some((host, shares)), Some(Stolen { median, max })) = (busiest, &self.stolen_percent)
-        else {
+        let (Some((host, shares)), Some(stolen)) = (busiest, &self.stolen_percent) else {
             return Ok(());
         };
         writeln!(
             f,
-            "machines   {}; the busiest is {host}, at {}%; {median}% stolen at the median, {max}% at most",
+            "machines   {}; the busiest is {host}, at {}%; {}% stolen at the median, {}% at most, and {}% in the worst second",
             self.machines.len(),
-            shares.busy_percent
+            shares.busy_percent,
+            stolen.median,
+            stolen.max,
+            stolen.worst_second
         )
     }
+}
+
+#[test]
+fn one_bad_second_shows_though_the_mean_hides_it() {
+    let mut machines = Machines::default();
+    for (second, stolen) in (0..).zip([0, 90, 90, 150, 150, 150]) {
+        let time = MachineTime {
+            busy: 0,
+            stolen,
+            total: 100 * second,
+        };
+        machines.add("a".into(), 1_000 * second, time);
+    }
+    let stolen = machines.between(1_000, 5_000).stolen_percent.unwrap();
+    assert_eq!((stolen.max, stolen.worst_second), (15.0, 60.0));
 }

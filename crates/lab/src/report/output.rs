@@ -1,8 +1,12 @@
 //! Writes a report: for people, as one line of JSON, and as files to plot from.
 
 use super::{Figures, Report, round};
-use crate::measure::median;
+use crate::{
+    measure::median,
+    testnet::{Conduct, Node},
+};
 use anyhow::{Context, Result};
+use lantern_protocol::Millis;
 use serde_json::{Value, json};
 use std::{fmt, fs, path::Path, process::ExitCode};
 
@@ -42,6 +46,24 @@ impl Report {
         })
     }
 
+    /// The honest validator whose rules' thread was busiest in the second that begins at `from_ms`.
+    fn busiest_rules(&self, from_ms: Millis) -> Option<Value> {
+        let to_ms = from_ms + 1_000;
+        let honest = self.run.spec.with(Conduct::Honest).into_iter();
+        let (id, history, cpu_ms) = honest
+            .filter_map(|id| {
+                let history = self.run.histories.of([Node::Validator(id)]).pop()?;
+                Some((id, history, history.rules_cpu_ms(from_ms, to_ms)))
+            })
+            .max_by(|a, b| a.2.total_cmp(&b.2))?;
+        Some(json!({
+            "validator": id,
+            "cores": round(cpu_ms / 1e3),
+            "page_faults": history.rules_page_faults(from_ms, to_ms).round(),
+            "settled": (history.settled(to_ms)? - history.settled(from_ms)?).round(),
+        }))
+    }
+
     fn timeline(&self) -> Value {
         let run = &self.run;
         let honest = run.honest();
@@ -60,11 +82,13 @@ impl Report {
                 "confirm_ms": second.confirm.spread(),
                 "sdk_confirm_ms": second.sdk_confirm.spread(),
                 "sdk_merchant_ms": second.sdk_merchant.spread(),
+                "tap_ms": second.tap.spread(),
                 "settle_ms": second.settle.spread(),
                 "unstick_ms": second.unstick.spread(),
                 "read_ms": second.read.spread(),
                 "load_lag_ms": second.lag.spread(),
                 "validator_cores": cores,
+                "busiest_rules": self.busiest_rules(from_ms),
                 "stages_ms": run.stages.get(&(index as u64)).copied().unwrap_or_default().stages_ms(),
             })
         });
@@ -107,8 +131,8 @@ impl fmt::Display for Figures {
         let disk = show(self.validator_disk_mib);
         writeln!(
             f,
-            "confirmed  {confirmed} of {offered}: {}; worst ten seconds' p99 {worst}",
-            self.confirm_ms
+            "confirmed  {confirmed} of {offered}: {}; worst ten seconds' p99 {worst}; {} a second within 2 s",
+            self.confirm_ms, self.timely_per_s
         )?;
         write!(f, "{}", self.sdk)?;
         writeln!(f, "settled    {rate} a second: {}", self.settle_ms)?;
@@ -127,7 +151,8 @@ impl fmt::Display for Figures {
         writeln!(f, "link       {bytes} bytes a transfer")?;
         writeln!(f, "load       late by {}", self.load_lag_ms)?;
         writeln!(f, "unstuck    {unstuck} of {crashed}: {}", self.unstick_ms)?;
-        writeln!(f, "read       {reads}: {}", self.read_ms)?;
+        let size = show(self.read_bytes.map(|bytes| bytes as f64));
+        writeln!(f, "read       {reads}, of {size} bytes: {}", self.read_ms)?;
         let rules = show(self.rules_cpu_us);
         writeln!(
             f,

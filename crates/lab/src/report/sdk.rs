@@ -13,6 +13,9 @@ pub struct SdkFigures {
     sdk_worst_10s_p99_ms: Option<f64>,
     sdk_merchant_ms: Spread,
     sdk_merchant_worst_10s_p99_ms: Option<f64>,
+    taps: u64,
+    tap_ms: Spread,
+    merchant_missed: u64,
 }
 
 impl SdkFigures {
@@ -25,6 +28,9 @@ impl SdkFigures {
             sdk_worst_10s_p99_ms: timeline.worst_10s_p99_ms(|second| &second.sdk_confirm),
             sdk_merchant_ms: total.sdk_merchant.spread(),
             sdk_merchant_worst_10s_p99_ms: timeline.worst_10s_p99_ms(|second| &second.sdk_merchant),
+            taps: total.tap.due,
+            tap_ms: total.tap.spread(),
+            merchant_missed: total.merchant_missed,
         }
     }
 }
@@ -40,6 +46,7 @@ impl fmt::Display for SdkFigures {
             "SDK payers {} of {}: {}; worst ten seconds' p99 {worst}",
             self.sdk_confirmed, self.sdk_offered, self.sdk_confirm_ms
         )?;
-        writeln!(f, "SDK shops  {}", self.sdk_merchant_ms)
+        writeln!(f, "SDK shops  {}", self.sdk_merchant_ms)?;
+        writeln!(f, "taps       {}: {}", self.taps, self.tap_ms)
     }
 }

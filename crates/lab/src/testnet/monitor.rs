@@ -50,6 +50,8 @@ pub struct Sample {
     pub cpu_ms: u32,
     /// The part of that which its rules' thread used.
     pub rules_cpu_ms: u32,
+    /// That thread's page faults since then.
+    pub rules_page_faults: u32,
     /// The most memory that its process has held.
     pub peak_rss_kib: u32,
     /// The disk that its store takes.
@@ -341,6 +343,7 @@ impl Shared {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut cpu = Counter::default();
         let mut rules_cpu = Counter::default();
+        let mut rules_faults = Counter::default();
         let mut rules: Option<Thread> = None;
         loop {
             ticks.tick().await;
@@ -369,6 +372,9 @@ impl Shared {
                 at_ms,
                 cpu_ms: cpu.rise(process, usage.cpu_ms) as u32,
                 rules_cpu_ms: rules_ms.map_or(0, |total| rules_cpu.rise(process, total)) as u32,
+                rules_page_faults: (rules.as_ref().and_then(Thread::page_faults))
+                    .map_or(0, |total| rules_faults.rise(process, total))
+                    as u32,
                 peak_rss_kib: (usage.peak_rss >> 10) as u32,
                 disk_kib: (disk >> 10) as u32,
                 settled: status

@@ -158,17 +158,25 @@ impl Thread {
     pub fn cpu_ms(&self) -> Option<u64> {
         cpu_ms(&self.0)
     }
+
+    /// Its page faults so far, minor and major. Those that a hypervisor handles are not among them.
+    pub fn page_faults(&self) -> Option<u64> {
+        stat_sum(&self.0, [7, 9])
+    }
 }
 
 /// The processor time of the process or thread that has `folder` in `/proc`.
 fn cpu_ms(folder: &Path) -> Option<u64> {
+    let user_and_system = stat_sum(folder, [11, 12])?;
+    Some(user_and_system * 1_000 / rustix::param::clock_ticks_per_second())
+}
+
+/// Adds up two `fields` of its `stat`, counted from 0 after the name, which may hold spaces.
+fn stat_sum(folder: &Path, fields: [usize; 2]) -> Option<u64> {
     let stat = fs::read_to_string(folder.join("stat")).ok()?;
-    // The name may hold spaces. The user and system times are the 12th and 13th fields after it.
-    let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
-    let ticks: u64 = times
-        .map(|field| field.parse::<u64>().ok())
-        .sum::<Option<_>>()?;
-    Some(ticks * 1_000 / rustix::param::clock_ticks_per_second())
+    let all = stat.rsplit_once(") ")?.1.split(' ');
+    let field = |nth: &usize| all.clone().nth(*nth)?.parse::<u64>().ok();
+    fields.iter().map(field).sum()
 }
 
 /// The arguments of `lantern-lab tether`.

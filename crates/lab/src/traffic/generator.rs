@@ -24,6 +24,8 @@ const TO_MERCHANTS: f64 = 0.30;
 const HOT_SENDERS: usize = 8;
 const FROM_HOT_SENDERS: f64 = 0.10;
 const TO_NEW_WALLETS: f64 = 0.03;
+/// The most wallets in a shard whose taps are timed.
+const TAPPERS: u64 = 16;
 /// The share of new wallets that spend their money within a second of when it was due, arrived or not.
 const SPENT_ON_ARRIVAL: f64 = 0.5;
 /// The share of seconds in which a fifth of a second is three times as busy as the rest.
@@ -83,7 +85,10 @@ impl Mix {
         );
 
         let mut generator = Generator::new(self, funds, shard, seed);
-        let sdk_payers = generator.set_aside(shard.share(sdk_rate) * self.seconds);
+        let sdk_rate = shard.share(sdk_rate);
+        let tappers = sdk_rate.min(TAPPERS);
+        let mut sdk_funders = generator.set_aside(tappers + sdk_rate * self.seconds);
+        let sdk_payers = sdk_funders.split_off(tappers as usize);
         let merchants = generator.merchants.clone();
         let rows = (0..self.seconds).flat_map(move |second| generator.second(second));
         let count = shard.share(self.rate) * self.seconds;
@@ -93,6 +98,7 @@ impl Mix {
             span: self.seconds * SECOND,
             merchants,
             sdk_payers,
+            sdk_funders,
         })
     }
 }

@@ -19,6 +19,7 @@ pub fn read(path: &Path, shard: Shard) -> Result<Rows> {
     rows.retain(|row| shard.owns(row.from));
     Ok(Rows {
         sdk_payers: Vec::new(),
+        sdk_funders: Vec::new(),
         count: rows.len() as u64,
         span,
         merchants: Vec::new(),
