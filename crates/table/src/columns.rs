@@ -5,6 +5,7 @@ use super::{
     ignored::{Ignored, is_like_a_reference},
     numbers::Money,
     records::{Beginning, cell, cells},
+    units::Words,
 };
 use anyhow::{Result, bail, ensure};
 use csv::ByteRecord;
@@ -111,7 +112,7 @@ pub fn is_like_an_address(text: &str) -> bool {
 
 /// A name without its case, spaces and punctuation. Signs such as `%` and `¢` stay, since they change its meaning.
 pub fn plain(name: &str) -> String {
-    let is_filler = |letter: &char| letter.is_whitespace() || "_-.:*#()[]\"'".contains(*letter);
+    let is_filler = |letter: &char| letter.is_whitespace() || "_-.:*#?()[]\"'".contains(*letter);
     name.to_lowercase()
         .chars()
         .filter(|letter| !is_filler(letter))
@@ -185,6 +186,18 @@ impl Columns {
             .iter()
             .enumerate()
             .filter(|(index, _)| !used.contains(&Some(*index)));
+        // Such a heading is a note on the amounts, though it has no cells below it.
+        for (_, name) in ignored
+            .clone()
+            .filter(|(_, name)| !plain(name).starts_with("amount"))
+        {
+            if let Some(unit) = Words::new(name, money.asset).unit_in_note() {
+                bail!(
+                    "the heading says that amounts are in {unit}, which is not the name of this network's money; \
+                     convert them, or delete that column"
+                );
+            }
+        }
         Ok(Self {
             address,
             amount,
@@ -193,7 +206,7 @@ impl Columns {
             width: names.len(),
             kind,
             ignored: ignored
-                .map(|(index, name)| Ignored::new(index, name))
+                .map(|(index, name)| Ignored::new(index, name, money))
                 .collect(),
         })
     }
@@ -222,10 +235,13 @@ impl Columns {
             );
         }
 
-        let address = cell(record, self.address);
+        let row = Cells {
+            address: cell(record, self.address),
+            amount: cell(record, self.amount),
+            reference: (self.reference.map(|index| cell(record, index))).unwrap_or_default(),
+        };
         for column in self.ignored.iter().filter(|it| is_filled(&it.index)) {
             let text = cell(record, column.index);
-            column.check(&text, &address, money)?;
             // Without its reference, a deposit would reach the exchange and not the customer.
             ensure!(
                 self.kind == Kind::Balances
@@ -241,12 +257,9 @@ impl Columns {
                 format!("{text:?}"),
                 format!("{:?}", column.name)
             );
+            column.check(&text, &row, self.kind, money)?;
         }
-        Ok(Cells {
-            address,
-            amount: cell(record, self.amount),
-            reference: (self.reference.map(|index| cell(record, index))).unwrap_or_default(),
-        })
+        Ok(row)
     }
 
     /// A separator in a cell, outside quotes, pushes the rest of its row to the right. Could that have put the amount,

@@ -10,10 +10,12 @@ mod ignored;
 mod numbers;
 mod quotes;
 mod records;
+mod role;
 #[cfg(test)]
 mod tests;
 mod text;
 mod title;
+mod units;
 
 pub use addresses::read_addresses;
 pub use columns::Kind;

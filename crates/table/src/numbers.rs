@@ -41,6 +41,12 @@ impl<'a> Money<'a> {
         let number = self.without_asset(text);
         let shown = || format!("{:.40}", format!("{text:?}"));
 
+        ensure!(
+            !(number.len() > 1 && number.starts_with('0') && !number.contains(MARKS)),
+            "{} is padded with zeros, as in bank files that leave the point out; write it like {}",
+            shown(),
+            self.example()
+        );
         // Where the network has three decimals, 1.500 is how it writes amounts itself.
         let is_ours = has_commas && self.decimals >= 3 && !number.contains(',');
         if let Some((before, after)) = thousands_or_decimals(number) {

@@ -392,3 +392,131 @@ fn a_title_may_name_no_money_but_the_networks() {
         assert_eq!(titled(title), Ok(clean()), "{title}");
     }
 }
+
+/// Bug Z3101.
+#[test]
+fn a_spare_cell_that_changes_what_an_amount_means_is_refused_under_any_heading() {
+    let read = |heading, cell| payments(&format!("{heading},address,amount\n{cell},ANN,1250\n"));
+    for heading in [
+        "amount_unit",
+        "Amount Units",
+        "note",
+        "type",
+        "x",
+        "Bemerkung",
+    ] {
+        for cell in [
+            "cents",
+            "Cents",
+            "in cents",
+            "USD cents",
+            "US cents",
+            "¢",
+            "1250 cents",
+            "minor units",
+            "pence",
+            "eur",
+            "Euros",
+            "€",
+            "thousands",
+            "x100",
+            "x 1000",
+            "1/100",
+            "rent (amount in cents)",
+            "Amounts in zorkmids",
+            "Canadian dollars",
+            "cancelled",
+            "Do not pay",
+            "PAID",
+        ] {
+            let said = read(heading, cell).expect_err(&format!("{cell} under {heading}"));
+            assert!(
+                said.contains("line 2") && said.contains("column 1"),
+                "{said}"
+            );
+        }
+    }
+    for (heading, cell) in [
+        ("amountUnit", "c"),
+        ("Unit of amount", "k"),
+        ("UOM", "zorkmids"),
+        ("Amount in", "hundreds"),
+        ("scale", "100"),
+        ("decimals", "2"),
+        ("amount_exponent", "-2"),
+        ("is_cents", "true"),
+        ("amount_cents", "1250"),
+        ("(in cents)", ""),
+        ("debit/credit", "D"),
+        ("sign", "-"),
+        ("status", "Completed"),
+        ("Paid?", "yes"),
+        ("approved", "no"),
+    ] {
+        assert!(read(heading, cell).expect_err(heading).contains("line "));
+    }
+    assert!(payments("ANN,0000001250\n").unwrap_err().contains("padded"));
+
+    for (heading, cell) in [
+        ("Business unit", "North"),
+        ("Pay scale", "B3"),
+        ("first", "Penny"),
+        ("state", "CT"),
+        ("city", "Thousand Oaks"),
+        ("note", "a million thanks"),
+        ("note", "Lives in Sterling Heights"),
+        ("note", "hotel (was 1100 EUR)"),
+        ("note", "in USD"),
+        ("note", "US dollars"),
+        ("note", "paid in January"),
+        ("amount_unit", "USD"),
+        ("amount_cents", "125000"),
+        ("Amount in EUR", "1100"),
+        ("status", "approved"),
+        ("debit/credit", "C"),
+        ("paid", "no"),
+    ] {
+        assert_eq!(read(heading, cell).map(|rows| rows[0].amount), Ok(125_000));
+    }
+}
+
+/// Bug Z2282.
+#[test]
+fn a_title_is_judged_by_its_units_and_not_by_its_words() {
+    let titled = |title| {
+        payments(&format!(
+            "{title}\naddress,amount\nANN,12.50\nBOB,1234.56\n"
+        ))
+    };
+    for title in [
+        "Balances in March",
+        "BALANCES IN MARCH",
+        "Amounts in Q3 2027",
+        "Figures in 2026",
+        "Balances in Germany",
+        "Amounts in arrears",
+        "Values in the ledger",
+        "Sterling Cooper payroll",
+        "Wages at Pound Lane",
+        "Thousand Oaks branch",
+        "Paiements récents",
+        "Wages over 2,000",
+    ] {
+        assert_eq!(titled(title), Ok(clean()), "{title}");
+    }
+    for title in [
+        "Balances in March (cents)",
+        "Balances in Euro Cents",
+        "Balances in Zloty",
+        "Balances in zorkmids",
+        "Balances in ISK",
+        "Euro Payments",
+        "Amounts in Euro Berlin",
+        "Wages in minor units",
+        "Wages (x1000)",
+        "Wages in $000s",
+        "Beträge in Rappen",
+    ] {
+        assert!(titled(title).expect_err(title).contains("the title names"));
+    }
+}

@@ -1,0 +1,117 @@
+//! What a column that is not read says about its row's amount: its unit, its scale, its direction, or whether it is owed.
+
+use crate::{
+    columns::{Kind, plain},
+    units::{Words, is_among},
+};
+use anyhow::{Result, bail, ensure};
+
+const UNIT: &str = "asset unit cur curr coin token denom denomination uom unitofmeasure währung einheit devise unité \
+     moneda moeda unidad valuta";
+const SCALE: &str =
+    "scale multiplier factor divisor exponent decimal decimalplace precision implieddecimal";
+const DIRECTION: &str = "debit/credit credit/debit debitcredit creditdebit dr/cr cr/dr drcr crdr d/c c/d dc sign direction soll/haben";
+/// With one of these, a heading is about the row's own amount, as `amount_unit` is and `business unit` is not.
+const AMOUNT: &str = "amount amt value sum money payment payout pay transfer balance";
+/// A row with one of these states is not to be paid, or has been.
+const NOT_OWED: &str = "cancelled canceled cancel void voided rejected declined reversed revoked duplicate skip skipped \
+     hold onhold held blocked exclude excluded donotpay dontpay paid alreadypaid ispaid debit";
+/// So is one with these, where the heading says that they are about the payment.
+const ENDED: &str = "sent done complete completed settled confirmed processed success succeeded refunded deleted stopped";
+const STATE: &str = "status state";
+/// A row needs a yes under these.
+const OWED: &str = "approved authorised authorized include pay payable";
+const YES: &str = "yes y true x";
+const NO: &str = "no n false 0 0.00 unpaid";
+
+/// What a column's heading makes of its cells.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Unit,
+    Scale,
+    Direction,
+    /// It gives the amount in other money, or says yes if the amount is in that.
+    Foreign,
+    /// A yes means that the row is not to be paid.
+    Veto,
+    /// A no means that.
+    Consent,
+    State,
+    Other,
+}
+
+impl Role {
+    pub fn of(heading: &str, asset: &str) -> Self {
+        let name = plain(heading);
+        let stem = name.trim_end_matches("code").trim_end_matches("name");
+        let about = |list| {
+            let rests = (AMOUNT.split(' '))
+                .flat_map(|it| [stem.strip_prefix(it), stem.strip_suffix(&format!("of{it}"))]);
+            is_among(stem, list) || rests.flatten().any(|rest| is_among(rest, list))
+        };
+        if about(UNIT)
+            || about("in") && stem != "in"
+            || name.contains("currency")
+            || name.contains("ccy")
+        {
+            Self::Unit
+        } else if about(SCALE) && stem != "payscale" {
+            Self::Scale
+        } else if about(DIRECTION) {
+            Self::Direction
+        } else if is_among(&name, NOT_OWED) {
+            Self::Veto
+        } else if is_among(&name, OWED) {
+            Self::Consent
+        } else if about(STATE) {
+            Self::State
+        } else if Words::new(heading, asset).has_unit() {
+            Self::Foreign
+        } else {
+            Self::Other
+        }
+    }
+
+    /// Checks the cell `text` of `column`, in a row whose amount is written `amount`.
+    pub fn check(
+        self,
+        text: &str,
+        column: usize,
+        amount: &str,
+        kind: Kind,
+        asset: &str,
+    ) -> Result<()> {
+        let word = plain(text);
+        let lower = text.to_lowercase();
+        let unit = match self {
+            Self::Unit => (!text.eq_ignore_ascii_case(asset)).then_some(text),
+            _ => Words::new(text, asset).unit_in_cell(amount),
+        };
+        if let Some(unit) = unit {
+            bail!(
+                "this row is in {unit:.20}, which is not the name of this network's money; convert it, or delete column {column}"
+            );
+        }
+        let changes_the_amount = match self {
+            Self::Scale => text != "1",
+            Self::Direction => !is_among(&lower, "c cr credit + h haben"),
+            Self::Foreign => text == amount || is_among(&lower, YES),
+            _ => false,
+        };
+        ensure!(
+            !changes_the_amount,
+            "{text:.20} in column {column} may change what the amount means; give whole units that are owed, and delete that column"
+        );
+        let is_not_owed = match self {
+            Self::Veto => !is_among(&lower, NO),
+            Self::Consent => is_among(&lower, NO),
+            Self::State => is_among(&word, NOT_OWED) || is_among(&word, ENDED),
+            _ => is_among(&word, NOT_OWED),
+        };
+        ensure!(
+            kind == Kind::Balances || !is_not_owed,
+            "{text:.20} in column {column} says that this row is not to be paid; delete the row, or else the column"
+        );
+        Ok(())
+    }
+}
