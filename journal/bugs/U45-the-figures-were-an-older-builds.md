@@ -21,3 +21,11 @@ Nothing.
 ## Tests
 
 None. It takes 67 machines.
+
+The three runs of `ad77b8da`, with 33 dark, had these p99s in ms. Their raw results were not kept.
+
+| Offered a second | Confirmed | Spendable | Read | Abandoned |
+|---|---|---|---|---|
+| 150,000 | 422 | 614 | 1,147 | 1,065 |
+| 150,000, with the load on machines of its own | 950 | 1,065 | 1,606 | 1,196 |
+| 500,000 | 1,114 | 1,327 | 2,654 | 2,130 |
