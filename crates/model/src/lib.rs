@@ -16,6 +16,8 @@
 //! - [`rivals`] has two processes with one key and no anchor, on any clocks.
 //! - [`moves`] has a key that goes from anchor to anchor, and the files that it leaves behind.
 //! - [`rosters`] has the choice of a roster, with recovery.
+//! - [`lineups`] has lives, floors, the three counts and new keys, among four to eight.
+//! - [`ballots`] has the choice of a roster, across lives.
 //! - [`shares`] has the shares of a short receipt, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //! - [`credits`] has a shop's proof that an invoice was not paid.
@@ -27,11 +29,14 @@
 //! They leave out paging, timers, floods, clocks that step back, and the witness, which only picks the kind of start.
 
 pub mod anchor;
+mod attack;
+pub mod ballots;
 pub mod checkpoints;
 pub mod credits;
 pub mod denials;
 pub mod doubt;
 pub mod lanes;
+pub mod lineups;
 pub mod moves;
 pub mod parts;
 pub mod payments;
@@ -41,6 +46,8 @@ pub mod send_log;
 pub mod shares;
 pub mod takeover;
 pub mod tenure;
+
+pub use attack::Finding;
 
 use stateright::{Checker as _, HasDiscoveries, Model};
 use std::{fmt::Debug, hash::Hash};
@@ -63,6 +70,11 @@ fn members(set: Set) -> impl Iterator<Item = usize> {
 
 fn contains(set: Set, subset: Set) -> bool {
     set & subset == subset
+}
+
+/// How many threads one search takes.
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4))
 }
 
 /// What a search found.
@@ -103,10 +115,9 @@ pub fn explore(model: impl Searchable, property: Option<&'static str>) -> Outcom
     let until = property.map_or(HasDiscoveries::AnyFailures, |name| {
         HasDiscoveries::AnyOf([name].into())
     });
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
     let search = model
         .checker()
-        .threads(threads)
+        .threads(threads())
         .finish_when(until)
         .spawn_bfs()
         .join();
