@@ -20,6 +20,7 @@ Under its title, each page gives the date and the commit at which it was written
 | Status | Meaning |
 |---|---|
 | Holds | The code still works this way. The page's figures, constants and lists of what is left are of its own day. |
+| Being built | It is a design. The code has only some of its steps, and they are not yet on. |
 | Partly holds | Some of it has been replaced. The page says which part, and by what. |
 | Superseded | What it describes is gone. It is kept for what it taught. |
 | A record | It reports runs of the commits that it names, and says nothing of later code. |
@@ -35,6 +36,9 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | Page | What was decided | Status |
 |---|---|---|
 | [A seeded mix of all three wallets](decisions/a-seeded-mix-of-wallets.md) | One test holds three SDKs on two devices to the final ledger. | Holds |
+| [Lineups](decisions/lineups.md) | One rule for lost disks, twins and new keys: a quorum counts only among the lives that its batch names. | Being built |
+| [Lineups: the readings](decisions/lineups-readings.md) | Thirty flaws that two fresh readers found in that design. | A record |
+| [Lineups: the model](decisions/lineups-model.md) | How far that design is checked, and what is only argued. | Holds |
 | [Tenures without clocks](decisions/tenures-without-clocks.md) | Twins and key files are ordered by tenures, and not by clocks. | Partly holds |
 | [Taking the gate out](decisions/taking-the-gate-out.md) | The gate was switched on, broken by its tester, and removed. | Holds |
 | [Seals that are receipts](decisions/seals-that-are-receipts.md) | The attempt at L2: a seal that is itself a receipt. | Replaced |

@@ -1,6 +1,6 @@
 //! A depth-first search for models in which the attacker first picks a goal.
 //!
-//! There are up to some hundred thousand goals, and most have few states. So each gets one thread, and a set that is then dropped.
+//! There are up to tens of thousands of goals, and most have few states. So each gets one thread, and a set that is then dropped.
 
 use ahash::AHashSet;
 use std::{
