@@ -1670,3 +1670,17 @@ It did not read most hunks that only add lines, test files that are new since `6
 - `a_start_that_has_no_room_for_its_claim_prunes` waits for a later checkpoint.
 - `the_first_recovery_after_a_leaving_fences_off_a_later_standby` demands that the process give way.
 - Two planted bugs gained a second edit, one was replaced, and six name new tests, since later rules hid them from their traps.
+
+## The count `r` (Z3602)
+
+These required a recovery on `2f + 1` reports among more than `3f + 1`. `among_five_a_twin_and_a_later_lost_disk_spend_nothing_twice` spends twice by two such recoveries on `806db036`.
+
+| Was | Is |
+|---|---|
+| `with_one_spare_validator_…` | `only_among_3f_plus_3_a_reboot_or_…`. Among 6 and 9 it needs nobody. Among 5 and 8 it waits, and ends once one dark peer returns |
+| `a_restart_during_a_recovery_beside_f_dark_needs_nobody` | `a_restart_during_a_recovery_needs_no_more_peers_…`. The same, at the same four sizes |
+| `a_break_during_a_recovery_…`, an expected failure | `nor_does_a_break_among_3f_plus_2`, which waits for one dark peer, and must then end |
+| `among_3f_plus_3_those_that_forget_together_…` | Each case runs with `r` voters, and needs nobody. The old cases have one fewer: they wait, and end once a dark peer returns. Its planted bug went with its rule |
+| `reports_from_2f_plus_1_voters_…` | `reports_from_r_voters_…`. It waits at `2f + 1` at all four sizes |
+| `no_two_forgotten_disks_beside_older_builds_…` | Its recoveries had five of eight. It plays the same steps among ten, where seven are `r`. At neither size does it catch the planted bug `answers-need-not-hold-at-once`, which a unit test does |
+| The simulator's calm | Its operators vouch below `r` voters |

@@ -1,6 +1,8 @@
 # A10: A restart during a peer's recovery deadlocked both
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed, up to a limit.**
+
+Since [Z3602](Z3602-five-validators.md), a recovery among `3f + 2` waits beside `f` dark by itself, which is [K10](K10-lost-disk-beside-f-silent.md). A restart or a break adds nothing to that wait. The rest of this page is from before.
 
 ## How it showed
 

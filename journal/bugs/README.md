@@ -387,7 +387,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [A7](A7-ready-says-voting-while-a-slow.md) | 2 | `/ready` says `voting` while a slow clock makes the validator refuse every batch | Fixed |
 | [A8](A8-with-a-clock-6-s-fast.md) | 3 | With a clock 6 s fast, a validator votes until it is restarted beside a dark peer, and then never | Fixed |
 | [A9](A9-a-refetch-forgets-rosters.md) | 2 | A validator with a damaged blob dialled only old addresses | Fixed |
-| [A10](A10-a-restart-during-a-recovery.md) | 1 | A restart during a peer's recovery deadlocked both | Partly fixed |
+| [A10](A10-a-restart-during-a-recovery.md) | 1 | A restart during a peer's recovery deadlocked both | Fixed, up to a limit |
 | [A11](A11-roll-call-gets-no-relay.md) | 1 | A validator that reached its peers only through a gateway never ended its roll call | Fixed |
 | [A12](A12-a-silent-peer-holds-up-a-refetch.md) | 2 | One silent peer kept a validator with a damaged blob `loading` | Fixed |
 | [A13](A13-the-loser-keeps-the-callers.md) | 1 | A process that had given way kept its callers, so neither process voted | Fixed |
@@ -671,7 +671,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1266](Z1266-a-program-that-relies-on-619b9194s.md) | 3 | A program that relies on 619b9194's README stops for good after one expired payment | Partly fixed |
 | [Z1267](Z1267-a-deposit-that-619b9194-cancelled-is.md) | 3 | A deposit that 619b9194 cancelled is called paid, once the same sum is deposited again | Fixed |
 | [Z1268](Z1268-the-rest-of-an-invoice-is-hidden.md) | 2 | a link said "Nothing was paid" after the rest of its invoice was paid | Fixed |
-| [Z1300](Z1300-two-doubters-of-six-wait.md) | 2 | Among `3f + 3` with no anchors, rebooted validators wait for a dark one | Fixed |
+| [Z1300](Z1300-two-doubters-of-six-wait.md) | 2 | Among `3f + 3` with no anchors, rebooted validators wait for a dark one | A limit |
 | [Z1400](Z1400-a-liar-pins-an-unfunded-transfer.md) | 2 | One liar made an unfunded transfer keep its slot for good | Fixed |
 | [Z1401](Z1401-an-accepted-loss-is-undone.md) | 2 | With anchors, `--accept-loss` is undone by the validator's own past | Fixed |
 | [Z1402](Z1402-a-gap-stays-pending.md) | 3 | After an outage, a transfer that lacked its predecessor stayed pending | Fixed |
@@ -860,3 +860,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2124](Z2124-with-little-spare-processor-time-one-client-that.md) | 2 | With little spare processor time, one client that fetches a large payout's receipts stops its gateway's lookups and feeds | Open |
 | [Z2143](Z2143-beside-a-validator-that-is-full-for-its.md) | 3 | Beside a validator that is full for its vault, one crash stops payments for over 30 s | Open |
 | [Z2144](Z2144-beside-a-full-validator-and-a-dark-one.md) | 2 | Beside a full validator and a dark one, a gateway calls a settled payment `pending` for minutes | Open |
+| [Z3602](Z3602-five-validators.md) | 1 | Among five validators, a twin and a later lost disk spend twice | Fixed |

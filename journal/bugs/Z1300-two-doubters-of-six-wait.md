@@ -1,6 +1,8 @@
 # Z1300: Among `3f + 3` with no anchors, rebooted validators wait for a dark one
 
-> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
+> 2027-01-09, `619b9194`. Rank 2. **A limit.**
+
+[Z3602](Z3602-five-validators.md) took this fix out again: a recovery among `3f + 3` needs `2f + 2` voters. The rest of this page is from before.
 
 ## How it showed
 

@@ -24,7 +24,7 @@ impl fmt::Display for Trouble {
             Self::Twin => write!(
                 f,
                 "another process runs with this key, so this one will never vote. \
-                 Stop this one, or else stop the other and restart this one. It then recovers, which needs 2f + 1 others. \
+                 Stop this one, or else stop the other and restart this one. It then recovers, which needs at least 2f + 1 others. \
                  If too few are up, and the other never voted, see \"Two processes that share no anchor\" in docs/anchors.md"
             ),
         }

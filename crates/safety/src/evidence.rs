@@ -61,6 +61,14 @@ impl Safety {
     }
 }
 
+/// `r`: how many peers must report before a validator that may have forgotten votes again.
+///
+/// Any two sets of so many share `f + 1` validators, and so does one with a quorum. That is `2f + 1` among `3f + 1`, and `2f + 2`
+/// at any other size. With fewer, two recoveries could each miss the other: see `journal/bugs/Z3602-five-validators.md`.
+pub fn reports_needed(network: &Network) -> usize {
+    (network.size() + network.faults()) / 2 + 1
+}
+
 /// How many peers share `f + 1` with those that keep a successor's tenure, who are at least `2f + 1`, and at least `n - f - 1`.
 pub(crate) fn consents_needed(network: &Network) -> usize {
     (network.quorum() - 1).min(2 * network.faults() + 1)
@@ -78,9 +86,9 @@ impl<'a> Tally<'a> {
         Self { network, answers }
     }
 
-    /// Whether `2f + 1` voters have answered, or others that may stand in for them.
+    /// Whether [`r`](reports_needed) voters have answered, or others that may stand in for them.
     pub fn has_voters(&self) -> bool {
-        self.count(Memory::Voter) > 2 * self.network.faults()
+        self.count(Memory::Voter) >= reports_needed(self.network)
     }
 
     /// Whether `n - f - 1` with whole logs have, or others that may stand in for them.

@@ -22,7 +22,10 @@
 //!
 //! A successor on an exact clone of the disk takes no fence, and so leaves no such trace. It cannot be told from a reboot.
 
-use crate::{Duration, Record, Safety, WallTime, evidence::consents_needed};
+use crate::{
+    Duration, Record, Safety, WallTime,
+    evidence::{consents_needed, reports_needed},
+};
 use lantern_protocol::{
     ValidatorId,
     wire::{Report, RequestError},
@@ -143,7 +146,7 @@ impl Safety {
         let consents = (roll_call.as_ref()).map_or(self.peers_reported(), BTreeSet::len);
         let is_replaced = self.fence_to_request().is_none()
             && self.tenancy.denials.is_refuted
-            && consents + objectors.len() > 2 * self.network.faults();
+            && consents + objectors.len() >= reports_needed(&self.network);
         if is_replaced {
             self.takeovers.objectors.clear();
             self.begin_recovery(now, crate::recovery::Loss::Possible);

@@ -7,9 +7,8 @@
 //!    is shown a greater one in its name.
 //! 2. It *tells* its peers. Each logs the tenure, and answers with all that it holds. An answer stops counting when its sender is
 //!    found to have begun another tenure, since that may be on an empty disk.
-//! 3. It joins on a fence only with as many answers as it needs reports, from `2f + 1` voters. With a fence or a new anchor, it
-//!    also needs `n - f - 1` with whole logs. `evidence.rs` says who may stand in for either. Beside those voters, so may any peer
-//!    with no anchor.
+//! 3. It joins on a fence only with as many answers as it needs reports, from `r` voters. With a fence or a new anchor, it
+//!    also needs `n - f - 1` with whole logs. `evidence.rs` says who may stand in for either.
 //! 4. If the greatest tenure in its name has an anchor and it has none, it is *barred*: it signs none, and does not join. Only its
 //!    operator's word that the key has since left lifts that. The next tenure passes that word on, and joining uses it up.
 //!    One with an anchor is barred by a tenure with none that is later than its enrolment. So no lost tombstone brings it back.
@@ -373,22 +372,12 @@ impl Safety {
     fn suffice(&self, answers: &[&Answer]) -> bool {
         let is_kept = self.keep_tenure(answers);
         match self.fence_to_request() {
-            Some(_) => (is_kept || self.will_keep(answers)) && self.tally(answers).has_voters(),
+            Some(_) => is_kept && self.tally(answers).has_voters(),
             None if self.is_enrolling() => is_kept,
             None if self.wal.is_anchored() => self.tally(answers).has_consents(),
             None if self.takes_key_on_trust() => answers.len() >= consents_needed(&self.network),
             None => self.later_rival().is_none(),
         }
-    }
-
-    /// Voters give the evidence, and the rest need only keep our tenure. One with no anchor does, even as it doubts or recovers:
-    /// no row can bring back another disk of that key without a recovery.
-    fn will_keep(&self, answers: &[&Answer]) -> bool {
-        let is_anchored = |peer| self.tenure_of(peer).is_some_and(|it| it.is_anchored);
-        let keepers = (answers.iter())
-            .filter(|it| !it.is_excused || !self.is_enrolling())
-            .filter(|it| self.memory_of(it.speaker).is_sure() || !is_anchored(it.speaker.peer));
-        keepers.count() + 1 >= self.network.quorum()
     }
 
     /// The caller must not [count itself](Self::count_itself) without this. A word about the disk tells no peer of an anchor.

@@ -63,7 +63,9 @@ pub use fetching::{Asked, Fetch, Need, Scheduler, Wants, choose_blob};
 pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};
 pub use lantern_core::Time;
-pub use lantern_safety::{Extension, Locator, Lock, LogIndex, Record, RecoveryState, anchor};
+pub use lantern_safety::{
+    Extension, Locator, Lock, LogIndex, Record, RecoveryState, anchor, reports_needed,
+};
 pub use rejoin::Handover;
 pub use replica::Located;
 pub use restore::{Damaged, Identity, Restore, UNKNOWN_RECEIPTS};

@@ -3,8 +3,8 @@
 //! | A validator that | Votes again with |
 //! |---|---|
 //! | restarts | the feeds of `2f` others, or with an anchor `2f + 1` unless `n = 3f + 1` |
-//! | recovers | fenced reports from `2f + 1` voters |
-//! | doubts its disk | the same, or fenced reports from `2f + 1` voters and doubters if no peer is *missing* |
+//! | recovers | fenced reports from `r` voters |
+//! | doubts its disk | the same, or fenced reports from `r` voters and doubters if no peer is *missing* |
 //!
 //! A restart has forgotten nothing, so it is one of its own `2f + 1`. To need more would make it wait for a peer that recovers,
 //! which waits for it. With an anchor each feed is also a consent (`takeover.rs`), and no process can consent for itself.

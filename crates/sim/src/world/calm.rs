@@ -4,6 +4,7 @@ use super::{Gateways, Plot, Readers, Scene, TIMEOUT, Wallets, plan::Role};
 use crate::Party;
 use lantern_checker::Event;
 use lantern_protocol::Millis;
+use lantern_validator_rules::reports_needed;
 use std::collections::BTreeMap;
 
 /// By this long after the storm, each of its swaps has arrived, and each holder has made one since.
@@ -233,7 +234,7 @@ fn vouch_if_stuck(scene: &mut Scene, is_truce: bool) {
     };
     let network = &scene.cluster.founding.network;
     let voters = network.size() - missing - doubting.len();
-    let is_deadlocked = missing > 0 && (voters <= 2 * faults || voters + 1 < network.quorum());
+    let is_deadlocked = missing > 0 && voters < reports_needed(network);
     if unhelpful >= faults || is_deadlocked {
         doubting
             .into_iter()

@@ -8,6 +8,7 @@ use super::{
 use lantern_validator_rules::anchor::Row;
 
 /// Beside `f` dark, validator 0 loses its disk. During its recovery, something strikes validator 1.
+/// Among `3f + 2` the recovery needs one of the dark ones, and the others must then need nobody else.
 fn during_a_recovery(found: fn(Founding) -> Cluster, size: ValidatorId, strike: fn(&mut Cluster)) {
     let mut cluster = found(Founding::new(
         size.into(),
@@ -20,6 +21,10 @@ fn during_a_recovery(found: fn(Founding) -> Cluster, size: ValidatorId, strike: 
     cluster.start(0);
     assert!(cluster.run_until(20_000, |it| it.count(0, Event::Recovering) > 0));
     strike(&mut cluster);
+    if size % 3 == 2 {
+        assert!(!cluster.run_until(60_000, |it| it.is_voting(0)));
+        cluster.start(quorum);
+    }
     assert!(
         cluster.run_until(60_000, |it| it.is_voting(0)),
         "they wait for each other"
@@ -29,7 +34,7 @@ fn during_a_recovery(found: fn(Founding) -> Cluster, size: ValidatorId, strike: 
 
 /// Bug A10.
 #[test]
-fn a_restart_during_a_recovery_beside_f_dark_needs_nobody() {
+fn a_restart_during_a_recovery_needs_no_more_peers_than_the_recovery_does() {
     for size in [5, 6, 8, 9] {
         during_a_recovery(Cluster::new, size, |cluster| {
             cluster.crash(1);
@@ -48,13 +53,16 @@ fn nor_does_an_anchored_restart_or_a_break_among_3f_plus_3() {
     }
 }
 
-/// Bug Z1300. Only `2f + 1` are left voting.
+/// Bugs Z1300 and Z3602.
 #[test]
-fn among_3f_plus_3_those_that_forget_together_do_not_wait_for_a_dark_one() {
-    for (size, dark, is_lost) in [(6, 1, false), (9, 1, false), (9, 2, true)] {
+fn among_3f_plus_3_those_that_forget_together_wait_for_a_dark_one_only_below_2f_plus_2_voters() {
+    let cases = [(6, 1, false), (9, 1, false), (9, 2, true)];
+    for ((size, dark, is_lost), is_one_short) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let founding = Founding::new(size.into(), &[100, 100, 0, 0], Parameters::default());
         let mut cluster = Cluster::new(founding);
-        let (up, away) = (size - dark, size / 3 + 1 - dark);
+        let (up, away) = (size - dark, size / 3 + u16::from(is_one_short) - dark);
         (up..size).for_each(|id| cluster.crash(id));
         for id in 0..away {
             if is_lost {
@@ -62,15 +70,18 @@ fn among_3f_plus_3_those_that_forget_together_do_not_wait_for_a_dark_one() {
             }
             reboot(&mut cluster, id);
         }
+        if is_one_short {
+            assert!(!cluster.run_until(120_000, |it| (0..away).any(|id| it.is_voting(id))));
+            cluster.start(up);
+        }
         (0..away).for_each(|id| joins(&mut cluster, id));
         bob_pays(&mut cluster, &Vec::from_iter(0..up));
     }
 }
 
-/// The open part of bug A10. Validator 1's standby could have told only the dark one, the lost disk and a liar.
+/// Bug A10.
 #[test]
-#[should_panic(expected = "they wait for each other")]
-fn a_break_during_a_recovery_beside_f_dark_needs_nobody() {
+fn nor_does_a_break_among_3f_plus_2() {
     during_a_recovery(Cluster::anchored, 5, |cluster| {
         cluster.set_anchor_row(1, cluster.anchor_row(1))
     });

@@ -88,7 +88,7 @@ fn f_old_disks_wait_for_the_one_voter_that_remembers() {
     bob_pays(&mut cluster, 0..9);
 }
 
-/// Operators must vouch until `2f + 1` validators vote. The rest then need nobody.
+/// Operators must vouch until `r` validators vote. The rest then need nobody.
 #[test]
 fn a_mass_reboot_beside_more_dark_waits_until_operators_vouch() {
     for (size, dark, rebooted, vouched) in [(7, 1, 6, 5), (7, 1, 2, 1), (13, 2, 3, 1)] {
@@ -256,10 +256,14 @@ fn a_trusted_disk_still_asks_the_voters_that_are_there() {
     assert!(!spends_again(&mut cluster, &[0, 2], &[LIAR]));
 }
 
-/// K10 needs `n = 3f + 1` exactly.
+/// K10 is a limit among `3f + 1` and `3f + 2`.
 #[test]
-fn with_one_spare_validator_a_reboot_or_a_lost_disk_beside_f_dark_needs_nobody() {
-    for (size, dark, wipes) in [(5, 1, false), (5, 1, true), (8, 2, false), (8, 2, true)] {
+fn only_among_3f_plus_3_a_reboot_or_a_lost_disk_beside_f_dark_needs_nobody() {
+    for (size, wipes) in [5, 6, 8, 9]
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        let dark = (size - 1) / 3;
         let mut cluster = of_size(size);
         (0..dark).for_each(|id| cluster.crash(id));
         bob_pays(&mut cluster, dark..size);
@@ -267,14 +271,18 @@ fn with_one_spare_validator_a_reboot_or_a_lost_disk_beside_f_dark_needs_nobody()
             cluster.wipe(dark);
         }
         reboot(&mut cluster, dark);
+        if size == 3 * dark + 2 {
+            none_joins(&mut cluster, dark..dark + 1);
+            cluster.start(0);
+        }
         joins(&mut cluster, dark);
         bob_pays(&mut cluster, dark..size);
     }
 }
 
-/// With `n > 3f + 1`, the fewest reporters that may end a recovery hold just one honest voter. It is the last to be reached.
+/// With `n > 3f + 1`, `2f + 1` reporters hold just one honest voter, and do not end a recovery. One more does.
 #[test]
-fn reports_from_2f_plus_1_voters_restore_a_vote_and_a_read() {
+fn reports_from_r_voters_restore_a_vote_and_a_read() {
     for size in [5, 6, 8, 9] {
         let faults = (size - 1) / 3;
         let first_non_voter = size - 2 * faults;
@@ -287,13 +295,8 @@ fn reports_from_2f_plus_1_voters_restore_a_vote_and_a_read() {
         cluster.start(0);
         none_joins(&mut cluster, 0..1);
         cluster.mend(0, 1);
-        if size == 3 * faults + 3 {
-            // One more must keep its tenure. That one restarts in vain, and so gives no report.
-            none_joins(&mut cluster, 0..1);
-            cluster.crash(2);
-            cluster.start(2);
-            cluster.mend(0, 2);
-        }
+        none_joins(&mut cluster, 0..1);
+        cluster.mend(0, 2);
         joins(&mut cluster, 0);
 
         let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 100)]);

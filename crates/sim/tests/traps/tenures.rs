@@ -682,17 +682,17 @@ fn neither_its_own_recovery_nor_a_liar_makes_an_enrolment_wait() {
     bob_pays(&mut cluster, HONEST);
 }
 
-/// Bug Z762. Of eight, 6 and 7 lie, and 4 and 5 have not upgraded. Validator 1 answers and loses its disk, and 2 forgets that.
+/// Bug Z762. Of ten, 7 to 9 lie, and 4 to 6 have not upgraded. Validator 1 answers and loses its disk, and 2 forgets that.
 #[test]
 fn no_two_forgotten_disks_beside_older_builds_hide_an_enrolment() {
-    let mut cluster = with_no_anchors(8);
+    let mut cluster = with_no_anchors(10);
     let backup = cluster.disk(2).clone();
-    (2..6).for_each(|peer| cluster.cut(0, peer));
+    (2..7).for_each(|peer| cluster.cut(0, peer));
     cluster.anchor(0);
     cluster.run(3_000);
     cluster.isolate(0);
 
-    (4..8).for_each(|peer| pass_for_older(&mut cluster, peer));
+    (4..10).for_each(|peer| pass_for_older(&mut cluster, peer));
     lose_answers(&mut cluster, 3, u32::MAX);
     recovers(&mut cluster, 1);
     restart(&mut cluster, 3..4);
@@ -700,15 +700,15 @@ fn no_two_forgotten_disks_beside_older_builds_hide_an_enrolment() {
     cluster.roll_back_in_silence(2, backup);
     reboot(&mut cluster, 2);
     joins(&mut cluster, 2);
-    restart(&mut cluster, 6..8);
-    for peer in [2, 3, 6, 7] {
+    restart(&mut cluster, 7..10);
+    for peer in [2, 3, 7, 8, 9] {
         cluster.mend(0, peer);
     }
     cluster.run(20_000);
 
     cluster.isolate(0);
     restart(&mut cluster, 1..2);
-    (6..8).for_each(|liar| pass_for_older(&mut cluster, liar));
+    (7..10).for_each(|liar| pass_for_older(&mut cluster, liar));
     (2..4).for_each(|peer| lose_answers(&mut cluster, peer, u32::MAX));
     let twin = old_key_on_an_empty_store(&mut cluster);
     at_most_one_votes(&mut cluster, twin);
