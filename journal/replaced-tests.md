@@ -1684,3 +1684,6 @@ These required a recovery on `2f + 1` reports among more than `3f + 1`. `among_f
 | `reports_from_2f_plus_1_voters_…` | `reports_from_r_voters_…`. It waits at `2f + 1` at all four sizes |
 | `no_two_forgotten_disks_beside_older_builds_…` | Its recoveries had five of eight. It plays the same steps among ten, where seven are `r`. At neither size does it catch the planted bug `answers-need-not-hold-at-once`, which a unit test does |
 | The simulator's calm | Its operators vouch below `r` voters |
+## The formats of lineups
+
+- `only_the_time_and_the_seal_can_change_without_breaking_the_root` now also lets bytes 10 and 11 of a batch change, and its name says so. They were the high half of `leaves`, and are now the committee's number. `lineups.rs` in the same folder shows that a batch or a receipt with another number does not verify.

@@ -45,7 +45,7 @@ fn witnesses<Q: Question>(
         (
             signer,
             counters,
-            signed(signer, Q::result(1, root)).signature,
+            signed(signer, Q::result(0, 1, root)).signature,
         )
     })
 }
@@ -62,13 +62,14 @@ fn lane_proof(query: LaneQuery, lie: LaneCounters) -> LaneProof {
         leaf: 0,
         leaves: 1,
         witnesses,
+        committee: 0,
     }
 }
 
 fn many_proof(lie: LaneCounters) -> ManyProof {
     let answer = |(signer, counters, signature)| (signer, vec![counters], Vec::new(), signature);
     let witnesses = witnesses(query(), [lie, TRUTH, TRUTH].map(plain));
-    ManyProof::new(0, 1, witnesses.map(answer))
+    ManyProof::new(0, 0, 1, witnesses.map(answer))
 }
 
 pub fn many_query() -> ManyQuery {

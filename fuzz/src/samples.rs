@@ -149,14 +149,14 @@ fn proof() -> Equivocation {
     }
 }
 
+fn occasion() -> Occasion {
+    Occasion::Dated(receipt().certificate.header.issued + 1)
+}
+
 /// Every validator's short key, and a short receipt.
 pub static SHORT: LazyLock<(ShortKeys, ShortReceipt)> = LazyLock::new(|| {
     let (mut combiner, mut shares) = (Combiner::default(), BTreeMap::new());
-    let settled = Settled::of(
-        &NETWORK,
-        &receipt(),
-        receipt().certificate.header.issued + 1,
-    );
+    let settled = Settled::of(&NETWORK, &receipt(), &occasion());
     for id in NETWORK.validators() {
         let sharer = Sharer::new(&NETWORK, id, key(id));
         combiner.learn(&NETWORK, id, sharer.key());
@@ -181,6 +181,7 @@ fn checkpoint() -> Checkpoint {
     let claim = StateClaim {
         time: 7,
         state: GENESIS_STATE.0,
+        lineup: LineupId::ZERO,
     };
     Checkpoint {
         claim,
@@ -208,6 +209,7 @@ fn credits() -> Signed<Credits> {
                 place: 2,
             }),
             places: vec![Some(3)],
+            committee: 0,
         },
     )
 }
@@ -225,6 +227,7 @@ fn undecided() -> Signed<UndecidedPage> {
             transfers,
             more: false,
             unlisted: 0,
+            lineup: LineupId::ZERO,
         },
     )
 }
@@ -235,9 +238,7 @@ const START: Position = Position {
 };
 
 pub fn requests() -> Vec<Request> {
-    let read = Read {
-        queries: vec![query()],
-    };
+    let read = Read::new(vec![query()]);
     let slot = receipt().transfer().slot();
     let payload = encode(&RelayPayload::Request(RequestFrame {
         id: 2,
@@ -262,11 +263,11 @@ pub fn requests() -> Vec<Request> {
         Request::Read(read.clone()),
         Request::AwaitBarriers(barriers.collect()),
         Request::AwaitParts(vec![part_barrier()]),
-        Request::Undecided(query(), Some(slot)),
+        Request::Undecided(query(), Some(slot), Lineup::ZERO),
         Request::Credits(credits_query()),
         Request::Coverage,
         Request::ShortKey,
-        Request::Shorten(receipt().into(), SHORT.1.settled.dated),
+        Request::Shorten(receipt().into(), occasion()),
         Request::MayWait(80),
         Request::Payments {
             accounts: vec![query().account],
@@ -298,9 +299,7 @@ pub fn requests() -> Vec<Request> {
         },
         Request::Finish(batch()),
         Request::Proofs(vec![proof()]),
-        Request::LaneRead(Read {
-            queries: vec![lane_query()],
-        }),
+        Request::LaneRead(Read::new(vec![lane_query()])),
         Request::Lanes(slot.sender),
         Request::Blocked(vec![Blocked {
             transfer: transfer([0, 0, 1, 5]),
@@ -313,6 +312,7 @@ pub fn requests() -> Vec<Request> {
                 position: START,
                 entries: vec![],
                 parked: vec![slot],
+                lineup: Lineup::ZERO,
             },
         )),
         Request::Endorse(signed(3, checkpoint().claim)),
@@ -419,6 +419,7 @@ pub fn answers() -> Vec<Vec<u8>> {
                 ReadResult {
                     leaves: 1,
                     root: Digest::default(),
+                    committee: 0,
                 },
             ),
         ),
@@ -481,7 +482,7 @@ pub fn answers() -> Vec<Vec<u8>> {
 fn part_barrier() -> Signed<PartBarrier> {
     let queries = vec![query()];
     let barrier = ReadBarrier {
-        read: Read { queries }.id(),
+        read: Read::new(queries).id(),
         position: START,
         skipped: vec![0],
     };
@@ -501,11 +502,11 @@ fn read_replies() -> Vec<Reply> {
         Reply::PartBarrier(part_barrier()),
         Reply::PartResult(
             vec![None, Some(<_>::default())],
-            signed(1, Query::result(2, root)),
+            signed(1, Query::result(0, 2, root)),
         ),
         Reply::PartLaneResult(
             vec![None, Some(<_>::default())],
-            signed(1, LaneQuery::result(2, root)),
+            signed(1, LaneQuery::result(0, 2, root)),
         ),
     ];
     lane_replies()
@@ -537,6 +538,7 @@ fn roster() -> ProvedRoster {
         roster,
         turn,
         step,
+        lineup: LineupId::ZERO,
     }
 }
 
@@ -597,6 +599,7 @@ fn lane_replies() -> [Reply; 2] {
                 LaneResult {
                     leaves: 1,
                     root: Digest::default(),
+                    committee: 0,
                 },
             ),
         ),
@@ -661,16 +664,14 @@ pub fn blobs() -> Vec<Vec<u8>> {
 }
 
 pub fn json() -> Vec<Vec<u8>> {
-    let tree = Read {
-        queries: vec![query(); 2],
-    }
-    .tree(&[Counters::default(); 2]);
+    let tree = Read::new(vec![query(); 2]).tree(&[Counters::default(); 2]);
     let witness = |signer| {
         let signature = signed(
             signer,
             ReadResult {
                 leaves: 2,
                 root: tree.root(),
+                committee: 0,
             },
         )
         .signature;
@@ -692,7 +693,8 @@ pub fn json() -> Vec<Vec<u8>> {
         json!(ReadProof {
             leaf: 0,
             leaves: 2,
-            witnesses: (0..3).map(witness).collect()
+            witnesses: (0..3).map(witness).collect(),
+            committee: 0
         }),
         json!([undecided()]),
         json!(PaymentEvent {

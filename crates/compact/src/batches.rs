@@ -1,4 +1,4 @@
-//! The bytes of a compact batch: its header, its serial number, its transfers in shorthand, the checksums of its names if
+//! The bytes of a compact batch: its header, its serial number, any lineup, its transfers in shorthand, the checksums of its names if
 //! it has any, and the signatures of all but its repeats.
 
 use crate::{
@@ -7,8 +7,8 @@ use crate::{
 };
 use borsh::BorshDeserialize;
 use lantern_protocol::{
-    Address, Batch, Header, Invalid, MAX_BATCH, Signature, SignedBatch, SignedTransfer, Transfer,
-    encode,
+    Address, Batch, Header, Invalid, Lineup, MAX_BATCH, Signature, SignedBatch, SignedTransfer,
+    Transfer, encode,
     shorthand::{self, Draft, Repeat},
     varint::{read_array, read_varint, write_varint},
     wire::RequestError,
@@ -22,16 +22,25 @@ use std::{
 const LONGEST_LEAF: usize = 200;
 
 /// The bytes of `signed`. `is_named` says of each place in shorthand whether its prefix will do, and may be empty.
+/// If the reader `has_lineup`, from the batch with the serial number before, that is left out.
 pub fn write(
     signed: &SignedBatch,
     serial: u64,
+    has_lineup: bool,
     repeats: &[Repeat],
     is_named: &[bool],
     salt: u64,
 ) -> Vec<u8> {
-    let mut bytes = encode(&(kind::VOTE, signed.batch.header()));
+    let kind = match signed.lineup.is_zero() {
+        true => kind::VOTE,
+        false => kind::VOTE_IN_LINEUP,
+    };
+    let mut bytes = encode(&(kind, signed.batch.header()));
     bytes.reserve(signed.signatures.len() * size_of::<SignedTransfer>());
     write_varint(&mut bytes, serial.into());
+    if kind == kind::VOTE_IN_LINEUP {
+        bytes.extend(encode(&(!has_lineup).then_some(&signed.lineup)));
+    }
 
     let mut named = Vec::with_capacity(is_named.len());
     let shorten = |place: usize, address: &Address| {
@@ -65,6 +74,8 @@ pub struct Packed {
     pub id: u64,
     pub header: Header,
     pub serial: u64,
+    /// Nothing, if it was left out, and the batch before is not kept.
+    lineup: Option<Lineup>,
     frame: Vec<u8>,
     /// Where its transfers begin in the frame.
     body: usize,
@@ -80,11 +91,26 @@ struct Own {
 }
 
 impl Packed {
-    /// Reads no more than the head of the batch that is at `start` in `frame`.
-    pub fn new(id: u64, frame: Vec<u8>, start: usize) -> Result<Self, Invalid> {
+    /// Reads no more than the head of the batch that is at `start` in `frame`, and is of that `kind`.
+    /// `last` is the connection's latest batch.
+    pub fn new(
+        id: u64,
+        kind: u8,
+        frame: Vec<u8>,
+        start: usize,
+        last: Option<&Self>,
+    ) -> Result<Self, Invalid> {
         let mut rest = &frame[start..];
         let header = Header::deserialize(&mut rest).map_err(|_| Invalid::Encoding)?;
-        let serial = read_varint(&mut rest)?;
+        let serial: u64 = read_varint(&mut rest)?;
+        let lineup = match kind {
+            kind::VOTE => Some(Lineup::ZERO),
+            _ => {
+                let written = Option::deserialize(&mut rest).map_err(|_| Invalid::Encoding)?;
+                let before = last.filter(|last| last.serial.checked_add(1) == Some(serial));
+                written.or_else(|| before?.lineup.clone())
+            }
+        };
         let leaves = header.leaves as usize;
         if !(1..=MAX_BATCH).contains(&leaves) || rest.len() > leaves * LONGEST_LEAF {
             return Err(Invalid::Size);
@@ -93,6 +119,7 @@ impl Packed {
             id,
             header,
             serial,
+            lineup,
             body: frame.len() - rest.len(),
             frame,
             own: OnceLock::new(),
@@ -105,6 +132,7 @@ impl Packed {
         directory: &Directory,
         earlier: &[Arc<Self>],
     ) -> Result<SignedBatch, RequestError> {
+        let lineup = self.lineup.clone().ok_or(RequestError::NotKept)?;
         let own = self.own(directory)?;
         let (mut transfers, mut signatures) = (own.transfers.clone(), own.signatures.clone());
         for repeat in &own.repeats {
@@ -126,6 +154,7 @@ impl Packed {
         Ok(SignedBatch {
             batch: Arc::new(batch),
             signatures,
+            lineup,
         })
     }
 

@@ -10,6 +10,7 @@
 //! |---|---|---|
 //! | Most of an address | The account is in a certified state, and the validator has said that it can name all of those | `names`, `known`, `sweep`, `directory`, `links` |
 //! | A transfer | One of the connection's latest batches held it | `window`, `sent` |
+//! | A lineup | The connection's last batch had it too | `batches` |
 //! | A certificate's vote | The vouch for that batch held it | `votes` |
 
 mod batches;
@@ -29,9 +30,11 @@ pub use known::{Fingerprinter, Piece};
 pub use packer::{Packer, Totals};
 pub use unpacker::{Arrived, Unpacker};
 
-/// A compact request begins with the first byte of the request that it stands for.
+/// A compact request begins with the first byte of the request that it stands for, unless it has a lineup.
 mod kind {
     pub const VOTE: u8 = 0;
     pub const CERTIFY: u8 = 1;
     pub const VOUCH: u8 = 22;
+    /// A batch under any lineup but the zero one.
+    pub const VOTE_IN_LINEUP: u8 = 128;
 }

@@ -189,6 +189,10 @@ impl Packer {
             return;
         }
         let serial = self.sent.serial;
+        let before = (serial.checked_sub(1)).filter(|&before| {
+            let sent = self.sent.window.get(before);
+            !signed.lineup.is_zero() && sent.is_some_and(|sent| sent.signed.lineup == signed.lineup)
+        });
         let repeats = self.sent.push(id, signed);
         self.links.send_batch(serial, &to);
         let is_named = self.choose_names(signed, &repeats, to.len());
@@ -200,18 +204,22 @@ impl Packer {
             let names =
                 has_names && (self.links).takes_names(now, validator, self.known.read().checkpoint);
             let repeats = oldest.is_some_and(|oldest| self.links.has(now, validator, oldest));
-            forms.entry((names, repeats)).or_default().push(validator);
+            let lineup = before.is_some_and(|before| self.links.has(now, validator, before));
+            forms
+                .entry((names, repeats, lineup))
+                .or_default()
+                .push(validator);
         }
 
         let salt = draw(self.seed, "salt", serial);
-        for ((takes_names, takes_repeats), to) in forms.into_iter().rev() {
-            if takes_names || takes_repeats {
+        for ((takes_names, takes_repeats, has_lineup), to) in forms.into_iter().rev() {
+            if takes_names || takes_repeats || has_lineup {
                 let (_, sent) = self.sent.window.find(|_| true).expect("it was just added");
                 sent.trusted.extend(&to);
             }
             let is_named: &[_] = if takes_names { &is_named } else { &[] };
             let repeats: &[_] = if takes_repeats { &repeats } else { &[] };
-            let bytes = batches::write(signed, serial, repeats, is_named, salt);
+            let bytes = batches::write(signed, serial, has_lineup, repeats, is_named, salt);
             self.push(to, id, || Request::Compact(bytes));
         }
     }

@@ -9,7 +9,7 @@ pub struct SentBatch {
     /// Its request's id.
     pub id: u64,
     pub signed: SignedBatch,
-    /// Who was sent it with names or repeats, and has not been sent it again.
+    /// Who was sent it with names, repeats or no lineup, and has not been sent it again.
     pub trusted: Vec<ValidatorId>,
     /// Its first vouch, and who was sent that.
     pub vouch: Option<(Vec<Vote>, Vec<ValidatorId>)>,

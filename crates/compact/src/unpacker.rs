@@ -43,7 +43,7 @@ impl Unpacker {
         let start = frame.len() - rest.len();
         let arrived = match kind {
             _ if length as usize != rest.len() + 1 => Err(Invalid::Encoding.into()),
-            kind::VOTE => self.receive_batch(id, frame, start),
+            kind::VOTE | kind::VOTE_IN_LINEUP => self.receive_batch(id, kind, frame, start),
             _ => self.receive_votes(id, kind, rest),
         };
         arrived.map_err(|error| (id, error))
@@ -52,11 +52,13 @@ impl Unpacker {
     fn receive_batch(
         &mut self,
         id: u64,
+        kind: u8,
         frame: Vec<u8>,
         start: usize,
     ) -> Result<Arrived, RequestError> {
-        let packed = Arc::new(Packed::new(id, frame, start)?);
-        let earlier = self.0.iter().map(|(_, (batch, _))| batch.clone()).collect();
+        let earlier = Vec::from_iter(self.0.iter().map(|(_, (batch, _))| batch.clone()));
+        let last = earlier.last().map(Arc::as_ref);
+        let packed = Arc::new(Packed::new(id, kind, frame, start, last)?);
         let (kept, leaves) = ((packed.clone(), Vec::new()), packed.header.leaves);
         self.0.push(packed.serial, leaves as usize, kept, |_, _| {});
         Ok(Arrived {

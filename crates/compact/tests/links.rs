@@ -166,6 +166,7 @@ impl World {
                         StateClaim {
                             time: 0,
                             state: self.state,
+                            lineup: LineupId::ZERO,
                         },
                         Vec::new(),
                     );

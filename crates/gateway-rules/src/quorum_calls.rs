@@ -19,7 +19,7 @@ use super::{
 };
 use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
-    Address, BASE_DEPTH, CreditsQuery, MAX_DEPTH, Receipt, ValidatorId,
+    Address, BASE_DEPTH, CreditsQuery, Lineup, MAX_DEPTH, Receipt, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
     wire::{AccountInfo, Delivery, Reply, Request, RequestError},
 };
@@ -121,7 +121,7 @@ impl QuorumCalls {
         ticket: Ticket,
         query: UndecidedQuery,
     ) {
-        let request = Request::Undecided(query.query, query.after);
+        let request = Request::Undecided(query.query, query.after, Lineup::ZERO);
         let mut unattended = self
             .open
             .iter_mut()
@@ -458,7 +458,7 @@ fn subject(request: &Request) -> Option<Subject> {
         Request::AccountInfo(account) | Request::Lanes(account) => {
             Some((Kind::Information, *account))
         }
-        Request::Undecided(query, _) => Some((Kind::Undecided, query.account)),
+        Request::Undecided(query, ..) => Some((Kind::Undecided, query.account)),
         _ => None,
     }
 }
@@ -552,10 +552,11 @@ impl QuorumCall {
             (Request::Credits(query), Reply::Credits(page)) => {
                 page.signer == from && page.statement.answers(query)
             }
-            (Request::Undecided(query, after), Reply::Undecided(page)) => {
+            (Request::Undecided(query, after, lineup), Reply::Undecided(page)) => {
                 page.signer == from
                     && page.statement.query == *query
                     && page.statement.after == *after
+                    && page.statement.lineup == lineup.id()
             }
             _ => false,
         }

@@ -249,7 +249,7 @@ impl<Q: Kind> Reads<Q> {
             spans.push((wanted.clone(), first..queries.len()));
         }
         self.pace.sent(context.now, queries.len());
-        let read = Read { queries };
+        let read = Read::new(queries);
         let id = context.ask_all(Q::request(read.clone()));
         let open = OpenRead {
             digest: read.id(),

@@ -263,7 +263,11 @@ mod tests {
             transfers,
         };
         Checkpoint {
-            claim: StateClaim { state, time: 0 },
+            claim: StateClaim {
+                state,
+                time: 0,
+                lineup: Default::default(),
+            },
             signatures: Vec::new(),
         }
     }

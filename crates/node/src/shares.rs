@@ -110,11 +110,11 @@ pub(crate) fn run(hub: &Hub, sharer: &Sharer) {
 
         let began = thread_time();
         let outcome = decode(&frame).and_then(|RequestFrame { request, .. }| {
-            let Request::Shorten(receipt, dated) = &request else {
+            let Request::Shorten(receipt, occasion) = &request else {
                 asker.answer(hub, Reply::ShortKey(sharer.key().clone().into()));
                 return Ok(());
             };
-            let settled = Settled::of(&hub.network, receipt, *dated);
+            let settled = Settled::of(&hub.network, receipt, occasion);
             let work = delivery(hub, &from, number, request, room)?;
             (hub.shares).hold(number, asker.clone(), sharer.share(&hub.network, &settled));
             hub.verified.push(from.lane, Duration::ZERO, work);

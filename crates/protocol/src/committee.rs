@@ -12,6 +12,9 @@ use utoipa::ToSchema;
 /// A validator's index in the committee.
 pub type ValidatorId = u16;
 
+/// The most validators that a committee can have.
+pub(crate) const MAX_SEATS: usize = 1024;
+
 /// One validator of the committee. Where to reach it is configuration, and may change.
 #[derive(
     Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
@@ -34,7 +37,7 @@ pub struct Committee {
 impl Committee {
     /// Checks `members`. A validator's index among them is its id.
     pub fn new(epoch: u64, members: Vec<Member>) -> Result<Self, Invalid> {
-        require((4..=1024).contains(&members.len()), Invalid::Size)?;
+        require((4..=MAX_SEATS).contains(&members.len()), Invalid::Size)?;
         let keys: BTreeSet<_> = members.iter().map(|member| member.key).collect();
         require(keys.len() == members.len(), Invalid::Order)?;
         require(!keys.iter().any(Address::is_weak), Invalid::WeakKey)?;
@@ -55,6 +58,11 @@ impl Committee {
     pub fn key(&self, validator: ValidatorId) -> Option<&Address> {
         let member = self.members.get(usize::from(validator));
         member.map(|member| &member.key)
+    }
+
+    /// How many keys a seat had before its present one. No roster changes a key yet.
+    pub fn generation(&self, _seat: ValidatorId) -> u8 {
+        0
     }
 
     /// The validator that has `key`, if there is one.

@@ -10,11 +10,12 @@ mod reckoning;
 pub use reckoning::{Lack, Marks, Reckoning};
 
 use crate::{
-    Digest, Invalid, Network, Nonce, Signed, Slot, Statement, Verify, crypto::tag, encode,
+    Digest, Invalid, Network, Nonce, Signed, Slot, Statement, Verify, crypto::tag, encode, marked,
     verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::io;
 use utoipa::ToSchema;
 
 /// Asks which of some payments a read counted.
@@ -67,9 +68,7 @@ pub struct ReadPlace {
 }
 
 /// One validator's answer to a [`CreditsQuery`]. It numbers transfers as it settles them, and calls the numbers *places*.
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Credits {
     /// The query's id.
     pub asked: Digest,
@@ -77,12 +76,40 @@ pub struct Credits {
     pub numbering: Nonce,
     /// Its own answer to the read, if it gave one in this numbering, and remembers all that has settled since.
     pub read: Option<ReadPlace>,
+    /// The number of the committee that it is signed in.
+    #[serde(default, skip_serializing_if = "crate::marked::is_zero")]
+    pub committee: u16,
     /// For each slot: its place, or zero if it settled too long ago to remember, or nothing if it has not settled.
     pub places: Vec<Option<u64>>,
 }
 
+impl BorshSerialize for Credits {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.asked, self.numbering, self.read), writer)?;
+        marked::write_short_list(self.committee, &self.places, writer)
+    }
+}
+
+impl BorshDeserialize for Credits {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (asked, numbering, read) = BorshDeserialize::deserialize_reader(reader)?;
+        let (committee, places) = marked::read_short_list(reader)?;
+        Ok(Self {
+            asked,
+            numbering,
+            read,
+            committee,
+            places,
+        })
+    }
+}
+
 impl Statement for Credits {
     const DOMAIN: &'static str = "lantern/credits";
+
+    fn committee(&self) -> u16 {
+        self.committee
+    }
 }
 
 impl Credits {

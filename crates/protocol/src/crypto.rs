@@ -77,6 +77,9 @@ pub(crate) mod tag {
     pub const STAKE_RETRY: &[u8] = &[9];
     pub const CREDITS: &[u8] = &[10];
     pub const ROSTER: &[u8] = &[11];
+    pub const LINEUP: &[u8] = &[12];
+    pub const SIGNATURES_IN_LINEUP: &[u8] = &[13];
+    pub const READ_IN_LINEUP: &[u8] = &[14];
 }
 
 /// An Ed25519 public key: the name of an account or of a validator.

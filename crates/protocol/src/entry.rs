@@ -105,8 +105,9 @@ pub struct Leaves(pub Vec<u64>);
 impl Leaves {
     /// Every leaf of the batch that has `header`.
     pub fn all(header: &Header) -> Self {
-        let word = |first: u32| u64::MAX >> (first + 64).saturating_sub(header.leaves);
-        Self((0..header.leaves).step_by(64).map(word).collect())
+        let leaves = u32::from(header.leaves);
+        let word = |first: u32| u64::MAX >> (first + 64).saturating_sub(leaves);
+        Self((0..leaves).step_by(64).map(word).collect())
     }
 
     /// How many there are.

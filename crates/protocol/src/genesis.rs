@@ -5,9 +5,9 @@
 //! on that.
 
 use crate::{
-    Backend, Claim, Committee, Digest, Invalid, Member, Millis, Protocol, Rosters, Slot, State,
-    ValidatorId, crypto::tag, decimal, encode, signature_cache::SignatureCache, text::Amount,
-    verify::require,
+    Address, Backend, Claim, Committee, Digest, Invalid, Member, Millis, Protocol, Rosters, Slot,
+    State, ValidatorId, crypto::tag, decimal, encode, signature_cache::SignatureCache,
+    text::Amount, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -245,6 +245,28 @@ impl Network {
     /// Whose signatures count.
     pub fn committee(&self) -> &Committee {
         &self.committee
+    }
+
+    /// The committee that the roster with this `number` formed. Only that of the genesis, which is 0, can be known yet.
+    pub fn committee_numbered(&self, number: u16) -> Result<&Committee, Invalid> {
+        require(number == 0, Invalid::Committee).map(|()| &self.committee)
+    }
+
+    /// The key of `seat` in the committee with this `number`.
+    pub(crate) fn key_in(&self, number: u16, seat: ValidatorId) -> Result<&Address, Invalid> {
+        let committee = self.committee_numbered(number)?;
+        committee.key(seat).ok_or(Invalid::Signer)
+    }
+
+    /// The key that `seat` had after so many others.
+    pub(crate) fn key_of_generation(
+        &self,
+        seat: ValidatorId,
+        generation: u8,
+    ) -> Result<&Address, Invalid> {
+        let key = self.key_in(0, seat)?;
+        let is_known = generation == self.committee.generation(seat);
+        require(is_known, Invalid::Committee).map(|()| key)
     }
 
     /// The parameters.

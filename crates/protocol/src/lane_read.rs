@@ -51,8 +51,12 @@ impl Question for LaneQuery {
         self.account
     }
 
-    fn result(leaves: u32, root: Digest) -> LaneResult {
-        LaneResult { leaves, root }
+    fn result(committee: u16, leaves: u16, root: Digest) -> LaneResult {
+        LaneResult {
+            leaves,
+            committee,
+            root,
+        }
     }
 }
 
@@ -115,13 +119,19 @@ impl LaneCounters {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneResult {
     /// How many queries the read has.
-    pub leaves: u32,
+    pub leaves: u16,
+    /// The number of the committee that it is signed in, which is that of the read's lineup.
+    pub committee: u16,
     /// The root.
     pub root: Digest,
 }
 
 impl Statement for LaneResult {
     const DOMAIN: &'static str = "lantern/lanes";
+
+    fn committee(&self) -> u16 {
+        self.committee
+    }
 }
 
 /// One validator's result, cut down to one query.
@@ -148,7 +158,10 @@ pub struct LaneProof {
     /// The query's index in its read.
     pub leaf: u32,
     /// How many queries the read had.
-    pub leaves: u32,
+    pub leaves: u16,
+    /// The number of the witnesses' committee.
+    #[serde(default, skip_serializing_if = "crate::marked::is_zero")]
+    pub committee: u16,
     /// At least a quorum of witnesses, in rising order of signer.
     pub witnesses: Vec<LaneWitness>,
 }
@@ -187,7 +200,14 @@ impl LaneProof {
         all().try_for_each(|counters| counters.check_fields())?;
         let witnesses = (self.witnesses.iter())
             .map(|one| (one.signer, one.counters, &one.path[..], one.signature));
-        verify_witnesses(network, query, self.leaf, self.leaves, witnesses)?;
+        verify_witnesses(
+            network,
+            query,
+            self.committee,
+            self.leaf,
+            self.leaves,
+            witnesses,
+        )?;
 
         // The credits and the balance are taken as `ReadProof::verify` takes them, and for its reasons.
         let debited = median(all().map(|one| one.debited));

@@ -62,7 +62,10 @@ pub struct ManyProof {
     /// The first query's index in its read.
     pub leaf: u32,
     /// How many queries the read had.
-    pub leaves: u32,
+    pub leaves: u16,
+    /// The number of the witnesses' committee.
+    #[serde(default, skip_serializing_if = "crate::marked::is_zero")]
+    pub committee: u16,
     /// One for each account. The first witness's changes apply to these.
     pub counters: Vec<Counters>,
     /// At least a quorum of witnesses, in any order.
@@ -72,8 +75,9 @@ pub struct ManyProof {
 impl ManyProof {
     /// The proof from some validators' `answers`: each with its counters, and their [edges](merkle::Tree::edges).
     pub fn new(
+        committee: u16,
         leaf: u32,
-        leaves: u32,
+        leaves: u16,
         answers: impl IntoIterator<Item = (ValidatorId, Vec<Counters>, Vec<Digest>, Signature)>,
     ) -> Self {
         let mut answers = answers.into_iter().peekable();
@@ -96,6 +100,7 @@ impl ManyProof {
         Self {
             leaf,
             leaves,
+            committee,
             counters,
             witnesses: answers.map(witness).collect(),
         }
@@ -137,7 +142,11 @@ impl ManyProof {
             last_root = Some(root);
             results.push((
                 witness.signer,
-                ReadResult { leaves, root },
+                ReadResult {
+                    leaves,
+                    committee: self.committee,
+                    root,
+                },
                 witness.signature,
             ));
             answers.push(counters.clone());

@@ -30,6 +30,9 @@ impl Protocol {
     /// Validators vote for openings, so that a frozen account can thaw.
     pub const THAWS: Self = Self(1);
 
+    /// Validators take new lives, and sign under lineups other than the zero one.
+    pub const LINEUPS: Self = Self(2);
+
     /// The newest that this build can run. A new network begins with it.
     pub const NEWEST: Self = Self::THAWS;
 }

@@ -108,8 +108,12 @@ impl Inclusion {
                 offset,
                 running: running_hash(prior, [transfer.id()]),
             };
-            merkle::climb(Digest::of(&[&leaf.bytes()]), index, header.leaves, path)
-                == Some(header.root)
+            merkle::climb(
+                Digest::of(&[&leaf.bytes()]),
+                index,
+                header.leaves.into(),
+                path,
+            ) == Some(header.root)
         };
         require(
             is_at(self.transfer, prior, self.offset(), self.leaf, &self.path),

@@ -10,15 +10,16 @@ mod chain;
 pub use chain::Rosters;
 
 use crate::{
-    Claim, Digest, Invalid, Member, Network, Protocol, SecretKey, Signature, Statement,
+    Claim, Digest, Invalid, LineupId, Member, Network, Protocol, SecretKey, Signature, Statement,
     ValidatorId, Verify,
     claims::Claims,
     crypto::tag,
-    encode,
+    encode, marked,
     verify::{require, verify_distinct},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::io;
 use utoipa::ToSchema;
 
 /// An operator's signed word on who holds a seat, and where.
@@ -108,10 +109,15 @@ impl Roster {
         Digest::of(&[tag::ROSTER, &encode(self)])
     }
 
-    /// The ballot that takes it through `step` in that `turn`.
+    /// The ballot that takes it through `step` in that `turn`, under the zero lineup.
     pub fn ballot(&self, turn: u64, step: Step) -> Ballot {
         let roster = self.id();
-        Ballot { turn, step, roster }
+        Ballot {
+            turn,
+            step,
+            roster,
+            lineup: LineupId::ZERO,
+        }
     }
 }
 
@@ -170,7 +176,7 @@ pub enum Step {
 }
 
 /// One step of one draft, in one turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ballot {
     /// The time of day, divided by `checkpoint_turn_ms`.
     pub turn: u64,
@@ -178,10 +184,46 @@ pub struct Ballot {
     pub step: Step,
     /// The draft's id.
     pub roster: Digest,
+    /// The lineup that it counts in. A vote to open has the zero one, so clients need know no other.
+    pub lineup: LineupId,
+}
+
+impl BorshSerialize for Ballot {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        marked::write_time(&self.lineup, self.turn, writer)?;
+        BorshSerialize::serialize(&(self.step, self.roster), writer)
+    }
+}
+
+impl BorshDeserialize for Ballot {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (lineup, turn) = marked::read_time(reader)?;
+        let (step, roster) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            turn,
+            step,
+            roster,
+            lineup,
+        })
+    }
+}
+
+impl Ballot {
+    /// Checks that a vote to open names no lineup.
+    pub(crate) fn check_fields(&self) -> Result<(), Invalid> {
+        require(
+            self.step != Step::Open || self.lineup.is_zero(),
+            Invalid::Encoding,
+        )
+    }
 }
 
 impl Statement for Ballot {
     const DOMAIN: &'static str = "lantern/ballot";
+
+    fn committee(&self) -> u16 {
+        self.lineup.committee
+    }
 }
 
 /// One validator's signature on a ballot.
@@ -197,9 +239,7 @@ pub struct BallotSignature {
 }
 
 /// A roster, with a quorum's ballots for one step of it.
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProvedRoster {
     /// The roster.
     pub roster: Roster,
@@ -209,6 +249,32 @@ pub struct ProvedRoster {
     pub step: Step,
     /// Their signatures, in rising order of signer.
     pub signatures: Vec<BallotSignature>,
+    /// Their lineup. JSON carries only open rosters, whose ballots name none.
+    #[serde(skip)]
+    pub lineup: LineupId,
+}
+
+impl BorshSerialize for ProvedRoster {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.roster, writer)?;
+        marked::write_time(&self.lineup, self.turn, writer)?;
+        BorshSerialize::serialize(&(self.step, &self.signatures), writer)
+    }
+}
+
+impl BorshDeserialize for ProvedRoster {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let roster = Roster::deserialize_reader(reader)?;
+        let (lineup, turn) = marked::read_time(reader)?;
+        let (step, signatures) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            roster,
+            turn,
+            step,
+            signatures,
+            lineup,
+        })
+    }
 }
 
 impl ProvedRoster {
@@ -224,7 +290,11 @@ impl ProvedRoster {
 impl Verify for ProvedRoster {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         require(self.signatures.len() >= network.quorum(), Invalid::Quorum)?;
-        let ballot = self.roster.ballot(self.turn, self.step);
+        let ballot = Ballot {
+            lineup: self.lineup,
+            ..self.roster.ballot(self.turn, self.step)
+        };
+        ballot.check_fields()?;
         let signed = (self.signatures.iter()).map(|one| (one.signer, ballot, one.signature));
         verify_distinct(network, signed)?;
         self.roster.verify(network)

@@ -4,7 +4,8 @@
 //! checks can run on any thread, and none can be forgotten.
 
 use crate::{
-    Claim, Network, SecretKey, Signature, SignedTransfer, ValidatorId, claims::Claims, encode,
+    Address, Claim, Network, SecretKey, Signature, SignedTransfer, ValidatorId, claims::Claims,
+    encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,8 @@ pub enum Invalid {
     Version,
     #[error("a parameter of the network is out of range")]
     Parameter,
+    #[error("this is from a committee of validators that this build does not know; upgrade")]
+    Committee,
 }
 
 /// Fails with `error` unless `condition` holds.
@@ -91,6 +94,16 @@ pub trait Statement: BorshSerialize {
     /// The domain that keeps it apart from every other kind of statement.
     const DOMAIN: &'static str;
 
+    /// The number of the committee that it is signed in.
+    fn committee(&self) -> u16 {
+        0
+    }
+
+    /// The key with which `signer` must have signed it.
+    fn key<'a>(&self, network: &'a Network, signer: ValidatorId) -> Result<&'a Address, Invalid> {
+        network.key_in(self.committee(), signer)
+    }
+
     /// The bytes that are signed under the domain: the network's id, then the statement.
     fn message(&self, network: &Network) -> Vec<u8> {
         encode(&(network.id(), self))
@@ -139,6 +152,14 @@ impl<T: Statement> Verify for Signed<T> {
 
 impl<T: Statement> Statement for &T {
     const DOMAIN: &'static str = T::DOMAIN;
+
+    fn committee(&self) -> u16 {
+        T::committee(self)
+    }
+
+    fn key<'a>(&self, network: &'a Network, signer: ValidatorId) -> Result<&'a Address, Invalid> {
+        T::key(self, network, signer)
+    }
 }
 
 /// Checks statements by members of the committee, in rising order, so that none can count twice.
@@ -159,7 +180,7 @@ pub(crate) fn distinct_claims<T: Statement>(
     for (signer, statement, signature) in signed {
         require(previous.replace(signer) < Some(signer), Invalid::Order)?;
         let claim = Claim {
-            signer: network.committee().key(signer).ok_or(Invalid::Signer)?,
+            signer: statement.key(network, signer)?,
             message: &statement.message(network),
             signature: &signature,
         };

@@ -62,6 +62,10 @@ struct VoteStatement<'a> {
 
 impl Statement for VoteStatement<'_> {
     const DOMAIN: &'static str = "lantern/vote";
+
+    fn committee(&self) -> u16 {
+        self.header.committee
+    }
 }
 
 impl Vote {
@@ -115,7 +119,7 @@ impl Vote {
             require(
                 shortfalls
                     .last()
-                    .is_none_or(|last| u32::from(last.run) < header.leaves),
+                    .is_none_or(|last| last.run < header.leaves),
                 Invalid::Size,
             )?;
         }

@@ -4,7 +4,7 @@
 //! transfers that it refuses. Its vote signs the header, which holds a hash of those signatures.
 //! Among `f + 1` voters one is honest, so their votes prove the signatures good, at a thirtieth of
 //! the cost of checking them. The argument is not circular: the first honest voter had no such
-//! proof, and checked for itself.
+//! proof, and checked for itself. A vouch spares nothing else: the batch still comes with its lineup, for each voter to judge.
 
 use crate::{
     Invalid, Network, Verified, Vote, WellFormed,
@@ -37,7 +37,7 @@ impl RequestFrame {
             return Err(Invalid::Encoding);
         };
         require(vouch.len() > network.faults(), Invalid::Quorum)?;
-        signed.check_signatures_hash()?;
+        signed.check_seal(network)?;
         let claims = Vote::claims(network, &signed.batch.header(), vouch)?;
         Ok(WellFormed {
             frame: self,

@@ -192,6 +192,7 @@ impl Safety {
                 turn,
                 step,
                 signatures,
+                lineup: ballot.lineup,
             });
         }
     }

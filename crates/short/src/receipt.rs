@@ -2,11 +2,13 @@
 
 use crate::KeyHints;
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{BlsSignature, Millis, Network, Receipt, Transfer, encode};
+use lantern_protocol::{
+    BlsSignature, Digest, Millis, Network, Occasion, Receipt, Transfer, encode,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// What a share says: "I have settled this transfer". Every validator that is shown one receipt and date says the same bytes.
+/// What a share says: "I have settled this transfer". Every validator that is shown one receipt and occasion says the same bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settled {
     /// The epoch of the committee that says so.
@@ -15,18 +17,18 @@ pub struct Settled {
     pub transfer: Transfer,
     /// When a batch that certified it was issued. A transfer can be certified again, so it may be older than this.
     pub issued: Millis,
-    /// When the shares were asked for. Only those of one date add up, so a recovery's fence closes them, as it does a batch.
-    pub dated: Millis,
+    /// When the shares were asked for, or the hash of the lineup that they were asked under.
+    pub occasion: Occasion<Digest>,
 }
 
 impl Settled {
-    /// What validators say of `receipt`, when a request is so `dated`.
-    pub fn of(network: &Network, receipt: &Receipt, dated: Millis) -> Self {
+    /// What validators say of `receipt`, when they are asked on that `occasion`.
+    pub fn of(network: &Network, receipt: &Receipt, occasion: &Occasion) -> Self {
         Self {
             epoch: network.committee().epoch(),
             transfer: *receipt.transfer(),
             issued: receipt.certificate.header.issued,
-            dated,
+            occasion: occasion.hashed(),
         }
     }
 
@@ -35,7 +37,7 @@ impl Settled {
     }
 }
 
-/// A quorum's shares, added up. Among 100 validators it takes 372 bytes.
+/// A quorum's shares, added up. Among 100 validators it takes 372 bytes, or 404 if it names a lineup.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShortReceipt {
     /// What each signed.

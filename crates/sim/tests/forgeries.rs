@@ -2,7 +2,8 @@
 //! harm, and `planted-bugs.toml` names the skipped check that would cause it.
 
 use lantern_protocol::{
-    Nonce, Parameters, Position, Query, Read, ReadBarrier, Signed, StateClaim, ValidatorId,
+    LineupId, Nonce, Parameters, Position, Query, Read, ReadBarrier, Signed, StateClaim,
+    ValidatorId,
     wire::{Reply, Request},
 };
 use lantern_sim::{Cluster, Founding, liars::Kind};
@@ -112,6 +113,7 @@ fn forged_endorsements_that_are_dated_now_stop_no_checkpoint() {
         let claim = StateClaim {
             time: (cluster.time(FORGER).wall + 1_000) / turn * turn,
             state: founding.network.genesis().state,
+            lineup: LineupId::ZERO,
         };
         let key = &founding.keys[usize::from(FORGER)];
         let own = Signed::new(&founding.network, FORGER, key, claim);
@@ -136,12 +138,10 @@ fn forged_marks_get_no_stale_balance_signed() {
     cluster.isolate(0);
     cluster.pay(cluster.founding.transfer(ALICE, 1, SHOP, 5), &ALL[1..]);
 
-    let read = Read {
-        queries: vec![Query {
-            nonce: Nonce::default(),
-            account: cluster.founding.address(SHOP),
-        }],
-    };
+    let read = Read::new(vec![Query {
+        nonce: Nonce::default(),
+        account: cluster.founding.address(SHOP),
+    }]);
     let barrier = ReadBarrier {
         read: read.id(),
         position: Position::default(),

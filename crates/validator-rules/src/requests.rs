@@ -5,7 +5,7 @@ use crate::{
     reads::Wanted, rejoin::ReportRequest, replica::Finding, serve,
 };
 use lantern_protocol::{
-    Read, Slot, ValidatorId,
+    Occasion, Read, Slot, ValidatorId,
     wire::{ASK_SPELL, ASK_TENURES, Phase, Purpose, Reply, Request, RequestError},
 };
 use lantern_safety::{Fence, WallTime};
@@ -41,6 +41,11 @@ impl Validator {
         let purpose = request.purpose();
         if purpose == Purpose::Peer && peer.is_none() {
             return Err(RequestError::Forbidden);
+        }
+
+        // It has no floors to judge a lineup by.
+        if request.names_a_lineup() {
+            return Err(RequestError::NotReady);
         }
 
         let phase = self.replica.safety().phase();
@@ -113,7 +118,8 @@ impl Validator {
                 net.reply(replica, to, Reply::Delivered(delivery));
             }
             // The driver lets its share leave if this is answered `Settled`. So a share is fenced as a vote is.
-            Request::Shorten(receipt, dated) => {
+            Request::Shorten(_, Occasion::Lineup(_)) => return Err(RequestError::NotReady),
+            Request::Shorten(receipt, Occasion::Dated(dated)) => {
                 (replica.safety()).check_may_vote(replica.now().wall, WallTime(dated))?;
                 self.route(to, peer, Request::Deliver((*receipt).into()))?;
             }
@@ -131,9 +137,10 @@ impl Validator {
             Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
             Request::AwaitParts(parts) => self.reads.on_parts(to, parts),
             Request::Credits(query) => self.reads.on_credits(replica, net, to, &query)?,
-            Request::Undecided(query, after) => {
+            Request::Undecided(query, after, lineup) => {
                 let read = Read {
                     queries: vec![query],
+                    lineup,
                 };
                 let round = net.await_round(replica);
                 self.reads

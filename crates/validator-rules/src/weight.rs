@@ -39,8 +39,8 @@ pub fn record_weight(record: &Record) -> u64 {
 /// What a replay spends on a certificate that was logged without its batch, beyond what it settles. It goes over every
 /// transfer that is certified, and liars can certify one batch in thousands of parts.
 pub(super) fn repeats_weight(settled: &Settled) -> u64 {
-    let certified =
-        (settled.listing.certified_set()).map_or(0, |set| set.header.leaves - set.left_out.count());
+    let certified = (settled.listing.certified_set())
+        .map_or(0, |set| u32::from(set.header.leaves) - set.left_out.count());
     16 * (u64::from(certified) - settled.applied.len() as u64)
 }
 

@@ -195,15 +195,13 @@ impl Run {
 
     /// Validators 0, 1 and so on answer with `said`.
     pub fn end_read(&mut self, query: Query, said: &[Counters]) {
-        let read = Read {
-            queries: vec![
-                Query {
-                    nonce: Nonce::default(),
-                    ..query
-                },
-                query,
-            ],
-        };
+        let read = Read::new(vec![
+            Query {
+                nonce: Nonce::default(),
+                ..query
+            },
+            query,
+        ]);
         let witness = |(signer, &counters)| {
             let tree = read.tree(&[Counters::default(), counters]);
             let signed = Signed::new(
@@ -213,6 +211,7 @@ impl Run {
                 ReadResult {
                     leaves: 2,
                     root: tree.root(),
+                    committee: 0,
                 },
             );
             Witness {
@@ -227,6 +226,7 @@ impl Run {
             leaf: 1,
             leaves: 2,
             witnesses: (0..).zip(said).map(witness).collect(),
+            committee: 0,
         };
         self.event(Event::ReadEnded {
             query: encode(&query).try_into().unwrap(),

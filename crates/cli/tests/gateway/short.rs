@@ -7,7 +7,7 @@ use crate::{problem, url};
 use lantern_client::short::{Code as _, ShortKeys};
 use lantern_net::Frame;
 use lantern_protocol::{
-    Certificate, InclusionBuilder, Receipt, Reference, SignedBatch, ValidatorId, Vote,
+    Certificate, InclusionBuilder, Occasion, Receipt, Reference, SignedBatch, ValidatorId, Vote,
     api::Code,
     decode,
     wire::{Reply, ReplyFrame, Request, RequestFrame},
@@ -94,7 +94,7 @@ fn hidden_receipt(net: &Net, sequence: u64) -> Receipt {
 }
 
 async fn ask_for_share(net: &Net, validator: ValidatorId, receipt: &Receipt, dated: u64) -> Reply {
-    let request = Request::Shorten(receipt.clone().into(), dated);
+    let request = Request::Shorten(receipt.clone().into(), Occasion::Dated(dated));
     let mut connection = net.folder.dialer(validator, None).connect().await.unwrap();
     let frame = Frame::new(&RequestFrame { id: 0, request });
     connection.writer.write(&[frame]).await.unwrap();

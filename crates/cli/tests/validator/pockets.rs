@@ -6,8 +6,8 @@ use crate::{
 };
 use lantern_net::{Acceptor, Frame};
 use lantern_protocol::{
-    Address, Certificate, Entry, InclusionBuilder, Nonce, Position, Query, Receipt, Reference,
-    SignedTransfer, Transfer, UndecidedPage, ValidatorId, Verify as _, Vote, decode,
+    Address, Certificate, Entry, InclusionBuilder, Lineup, Nonce, Position, Query, Receipt,
+    Reference, SignedTransfer, Transfer, UndecidedPage, ValidatorId, Verify as _, Vote, decode,
     wire::{
         ASK_TENURES, Phase, Reply, ReplyFrame, Report, ReportedLock, Request, RequestError,
         RequestFrame, VoteRefusal,
@@ -159,7 +159,10 @@ async fn list(cluster: &Cluster, id: ValidatorId, account: u8) -> UndecidedPage 
         nonce: Nonce::default(),
         account: wallet(account).address(),
     };
-    match cluster.ask(id, Request::Undecided(query, None)).await {
+    match cluster
+        .ask(id, Request::Undecided(query, None, Lineup::ZERO))
+        .await
+    {
         Some(Reply::Undecided(page)) => page.statement,
         other => panic!("{other:?}"),
     }

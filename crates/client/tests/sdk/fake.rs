@@ -546,11 +546,8 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
     }
     let read_result = ReadResult {
         leaves: 1,
-        root: Read {
-            queries: vec![query],
-        }
-        .tree(&[counters])
-        .root(),
+        root: Read::new(vec![query]).tree(&[counters]).root(),
+        committee: 0,
     };
     let witness = |signer| {
         let signature =
@@ -566,6 +563,7 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
         leaf: 0,
         leaves: 1,
         witnesses: fake.signers().map(witness).collect(),
+        committee: 0,
     })
 }
 

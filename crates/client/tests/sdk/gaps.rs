@@ -24,17 +24,21 @@ async fn subscribe<F: Future<Output = Counters> + Send>(
         let of = |it: &Address| [Counters::default(), paid][usize::from(*it == accounts[0])];
         let counters = Vec::from_iter(query.accounts.iter().map(of));
         let queries = query.queries();
-        let root = Read { queries }.tree(&counters).root();
+        let root = Read::new(queries).tree(&counters).root();
         let witness = |id: u8| {
             let signed = Signed::new(
                 &signers,
                 id.into(),
                 &key(id),
-                ReadResult { leaves: 2, root },
+                ReadResult {
+                    leaves: 2,
+                    root,
+                    committee: 0,
+                },
             );
             (id.into(), counters.clone(), Vec::new(), signed.signature)
         };
-        Json(ManyProof::new(0, 2, (0..3).map(witness)))
+        Json(ManyProof::new(0, 0, 2, (0..3).map(witness)))
     };
 
     let event = move |count: u64| {

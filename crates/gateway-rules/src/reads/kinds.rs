@@ -22,23 +22,30 @@ pub trait Kind: Question {
     /// The result in `reply`, if it is of this kind.
     fn result_in(reply: Reply) -> Option<Answer<Self>>;
 
-    fn proof(leaf: u32, leaves: u32, all: impl Iterator<Item = Parts<Self::Counters>>) -> Response;
+    fn proof(
+        read: &Read<Self>,
+        leaf: u32,
+        all: impl Iterator<Item = Parts<Self::Counters>>,
+    ) -> Response;
 
     /// The same for the queries from `leaf` on, if this kind is read in lists.
     fn list_proof(
+        read: &Read<Self>,
         leaf: u32,
-        leaves: u32,
         all: impl Iterator<Item = Parts<Vec<Self::Counters>>>,
     ) -> Option<Response>;
 }
 
 impl Kind for Query {
     fn list_proof(
+        read: &Read<Self>,
         leaf: u32,
-        leaves: u32,
         all: impl Iterator<Item = Parts<Vec<Counters>>>,
     ) -> Option<Response> {
-        Some(Response::ReadMany(ManyProof::new(leaf, leaves, all)))
+        let (committee, leaves) = (read.lineup.committee(), read.queries.len() as u16);
+        Some(Response::ReadMany(ManyProof::new(
+            committee, leaf, leaves, all,
+        )))
     }
 
     fn request(read: Read) -> Request {
@@ -53,7 +60,7 @@ impl Kind for Query {
         }
     }
 
-    fn proof(leaf: u32, leaves: u32, all: impl Iterator<Item = Parts<Counters>>) -> Response {
+    fn proof(read: &Read<Self>, leaf: u32, all: impl Iterator<Item = Parts<Counters>>) -> Response {
         let witness = |(signer, counters, path, signature)| Witness {
             signer,
             counters,
@@ -63,7 +70,8 @@ impl Kind for Query {
         let witnesses = all.map(witness).collect();
         Response::Read(ReadProof {
             leaf,
-            leaves,
+            leaves: read.queries.len() as u16,
+            committee: read.lineup.committee(),
             witnesses,
         })
     }
@@ -71,7 +79,7 @@ impl Kind for Query {
 
 impl Kind for LaneQuery {
     fn list_proof(
-        _: u32,
+        _: &Read<Self>,
         _: u32,
         _: impl Iterator<Item = Parts<Vec<LaneCounters>>>,
     ) -> Option<Response> {
@@ -90,7 +98,11 @@ impl Kind for LaneQuery {
         }
     }
 
-    fn proof(leaf: u32, leaves: u32, all: impl Iterator<Item = Parts<LaneCounters>>) -> Response {
+    fn proof(
+        read: &Read<Self>,
+        leaf: u32,
+        all: impl Iterator<Item = Parts<LaneCounters>>,
+    ) -> Response {
         let witness = |(signer, counters, path, signature)| LaneWitness {
             signer,
             counters,
@@ -100,7 +112,8 @@ impl Kind for LaneQuery {
         let witnesses = all.map(witness).collect();
         Response::LaneRead(LaneProof {
             leaf,
-            leaves,
+            leaves: read.queries.len() as u16,
+            committee: read.lineup.committee(),
             witnesses,
         })
     }

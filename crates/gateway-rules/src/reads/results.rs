@@ -46,13 +46,13 @@ impl<Q: Kind> Results<Q> {
             return false;
         }
 
-        let root_of = |tree: &Tree| Q::result(counters.len() as u32, tree.root());
+        let root_of = |tree: &Tree| read.result(tree.root());
         let twin = (self.fullest.values()).find(|it| root_of(&it.tree) == result.statement);
         let tree = match twin.filter(|twin| twin.counters == counters) {
             Some(twin) => twin.tree.clone(),
             None => Arc::new(read.part_tree(counters.iter().copied())),
         };
-        if Q::result(counters.len() as u32, tree.root()) != result.statement {
+        if read.result(tree.root()) != result.statement {
             return false;
         }
 
@@ -110,8 +110,7 @@ impl<Q: Kind> Results<Q> {
                 it.signature,
             ))
         });
-        Q::list_proof(leaves.start as u32, read.queries.len() as u32, all)
-            .expect("no call lists another kind")
+        Q::list_proof(read, leaves.start as u32, all).expect("no call lists another kind")
     }
 
     pub fn proof(&self, read: &Read<Q>, leaf: usize, quorum: usize) -> Response {
@@ -123,10 +122,6 @@ impl<Q: Kind> Results<Q> {
                 result.signature,
             ))
         });
-        Q::proof(
-            leaf as u32,
-            read.queries.len() as u32,
-            witnesses.take(quorum),
-        )
+        Q::proof(read, leaf as u32, witnesses.take(quorum))
     }
 }

@@ -95,7 +95,7 @@ impl Play {
                     header.issued = dice.extreme();
                 }
                 let mut shortfalls = Vec::new();
-                for run in 0..header.leaves.min(6) as u16 {
+                for run in 0..header.leaves.min(6) {
                     let accepted = if dice.below(9) == 0 {
                         dice.extreme()
                     } else {
@@ -150,8 +150,8 @@ impl Play {
                         undecided: dice.flip(),
                     };
                     let counters: Vec<_> = read.queries.iter().map(lie).collect();
-                    let (leaves, root) = (counters.len() as u32, read.tree(&counters).root());
-                    Reply::ReadResult(counters, self.liars[liar].sign(ReadResult { leaves, root }))
+                    let result = read.result(read.tree(&counters).root());
+                    Reply::ReadResult(counters, self.liars[liar].sign(result))
                 }
                 _ => {
                     let (barrier, waiting) = (whole.statement, vec![dice.extreme() as u16]);

@@ -355,6 +355,7 @@ impl Scripted {
                 Some(ReadPlace { root, place })
             }),
             places: Vec::from_iter(query.slots.iter().map(|it| self.places.get(it).copied())),
+            committee: 0,
         }))
     }
 
@@ -655,7 +656,8 @@ impl Scripted {
                 .map(|(leaf, is_ready)| is_ready.then_some(leaf))
                 .collect();
             let result = Query::result(
-                some.len() as u32,
+                0,
+                some.len() as u16,
                 read.part_tree(some.iter().copied()).root(),
             );
             return Some(Reply::PartResult(some, self.sign(result)));
@@ -663,8 +665,9 @@ impl Scripted {
 
         self.reads.remove(&id);
         let read_result = self.sign(ReadResult {
-            leaves: counters.len() as u32,
+            leaves: counters.len() as u16,
             root: read.tree(&counters).root(),
+            committee: 0,
         });
         let read = (self.incarnation, read_result.statement.root);
         self.read_places.insert(read, self.places.len() as u64);

@@ -12,7 +12,7 @@ use super::{
 use lantern_gateway_rules::Client;
 use lantern_net::Frame;
 use lantern_protocol::{
-    Millis, Network, Receipt, Verified,
+    Millis, Network, Occasion, Receipt, Verified,
     wire::{Request, RequestFrame},
 };
 use lantern_short::{Combiner, KeyHints, KeyList, Settled, ShortReceipt};
@@ -68,7 +68,7 @@ impl Shortener {
     ) -> Option<ShortReceipt> {
         let gather = async {
             let (dated, mut answers) = self.canvass(client, Some(&receipt)).await?;
-            let settled = Settled::of(&self.network, &receipt, dated);
+            let settled = Settled::of(&self.network, &receipt, &Occasion::Dated(dated));
             loop {
                 answers.changed().await.ok()?;
                 if answers.borrow().shares.len() < self.network.quorum() {
@@ -114,7 +114,7 @@ impl Shortener {
     ) -> Option<(Millis, watch::Receiver<Heard>)> {
         let id = rand::random();
         let frame = |dated| {
-            let request = Request::Shorten(receipt?.clone().into(), dated);
+            let request = Request::Shorten(receipt?.clone().into(), Occasion::Dated(dated));
             Some(Frame::new(&RequestFrame { id, request }))
         };
         let bytes = frame(0).as_ref().map_or(0, Frame::size);

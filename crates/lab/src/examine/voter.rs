@@ -32,12 +32,10 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
             exam.saw("times that a validator fell silent");
         }
         let account = rivals.batch.transfers()[0].sender;
-        let read = Read {
-            queries: vec![Query {
-                nonce: Nonce(rand::random()),
-                account,
-            }],
-        };
+        let read = Read::new(vec![Query {
+            nonce: Nonce(rand::random()),
+            account,
+        }]);
         let (vote, barrier, look) = tokio::join!(
             exam.ask(id, Request::Vote(rivals.clone())),
             exam.ask(id, Request::Read(read)),

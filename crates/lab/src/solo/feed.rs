@@ -2,7 +2,8 @@
 
 use super::audit::Step;
 use lantern_protocol::{
-    Batch, Certificate, Cut, Entry, EntryId, Listing, Millis, Position, SignedTransfer, Transfer,
+    Batch, Certificate, Cut, Entry, EntryId, Lineup, Listing, Millis, Position, SignedTransfer,
+    Transfer,
     wire::{MAX_FRAME, MAX_PAGE},
 };
 use std::{
@@ -120,6 +121,7 @@ impl Feed {
             position: self.end(),
             entries: recent.map(|listed| listed.listing.id()).collect(),
             parked: vec![],
+            lineup: Lineup::ZERO,
         }
     }
 

@@ -40,7 +40,7 @@ impl Reads {
         };
         let queries = accounts.map(query).collect();
         let open = Open {
-            read: Read { queries },
+            read: Read::new(queries),
             due: now,
             barriers: None,
             send_at: now,

@@ -117,6 +117,7 @@ async fn read(
     let result = LaneResult {
         leaves: 1,
         root: merkle::leaf(&encode(&(query, counters))),
+        committee: 0,
     };
     let witness = |signer| LaneWitness {
         signer,
@@ -128,5 +129,6 @@ async fn read(
         leaf: 0,
         leaves: 1,
         witnesses: committee.quorum().map(witness).collect(),
+        committee: 0,
     })
 }

@@ -41,6 +41,7 @@ impl Places {
             numbering: Nonce([self.numbering; 16]),
             read,
             places: places.collect(),
+            committee: 0,
         }
     }
 }

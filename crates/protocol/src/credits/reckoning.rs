@@ -71,7 +71,7 @@ impl Reckoning {
         let mut witnesses = BTreeMap::new();
         for witness in &proof.witnesses {
             let leaf = merkle::leaf(&encode(&(query, witness.counters)));
-            let root = merkle::climb(leaf, proof.leaf, proof.leaves, &witness.path);
+            let root = merkle::climb(leaf, proof.leaf, proof.leaves.into(), &witness.path);
             let root = root.ok_or(Invalid::Root)?;
             witnesses.insert(witness.signer, (root, witness.counters.credited));
         }

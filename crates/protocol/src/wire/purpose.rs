@@ -1,6 +1,7 @@
 //! What each request is for. That decides who may send it.
 
 use super::Request;
+use crate::Occasion;
 
 /// A group of requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +22,7 @@ impl Request {
     /// The version of the wire that it came with. It is never sent on a link that agreed on an earlier one.
     pub fn version(&self) -> u8 {
         match self {
+            _ if self.names_a_lineup() => 6,
             Self::ReportInDoubt { .. } => 4,
             Self::LaneRead(_) | Self::Lanes(_) | Self::Blocked(_) | Self::Credits(_) => 5,
             Self::WantCheckpoint(_)
@@ -33,6 +35,21 @@ impl Request {
             Self::Coverage | Self::Compact(_) | Self::MayWait(_) => 5,
             Self::ShortKey | Self::Shorten(..) => 5,
             _ => super::VERSIONS.writes,
+        }
+    }
+
+    /// Whether it asks for a signature, or brings one, under any lineup but the zero one.
+    pub fn names_a_lineup(&self) -> bool {
+        match self {
+            Self::Vote(signed) | Self::Finish(signed) => !signed.lineup.is_zero(),
+            Self::Read(read) => !read.lineup.is_zero(),
+            Self::LaneRead(read) => !read.lineup.is_zero(),
+            Self::Undecided(.., lineup) => !lineup.is_zero(),
+            Self::Propose(cut) => !cut.statement.lineup.is_zero(),
+            Self::Endorse(claim) => !claim.statement.lineup.is_zero(),
+            Self::Ballot(ballot) => !ballot.statement.lineup.is_zero(),
+            Self::Shorten(_, occasion) => matches!(occasion, Occasion::Lineup(_)),
+            _ => false,
         }
     }
 

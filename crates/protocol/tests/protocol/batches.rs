@@ -115,13 +115,13 @@ fn malformed_runs_make_no_batch() {
 }
 
 #[test]
-fn only_the_time_and_the_seal_can_change_without_breaking_the_root() {
+fn only_the_time_the_committee_and_the_seal_can_change_without_breaking_the_root() {
     let bytes = encode(&batch().batch);
     for at in 0..bytes.len() {
         let decoded = decode::<Batch>(&spoilt(&bytes, |copy| copy[at] ^= 1));
         assert_eq!(
             decoded.is_ok(),
-            (0..8).contains(&at) || (44..76).contains(&at),
+            (0..8).contains(&at) || (10..12).contains(&at) || (44..76).contains(&at),
             "byte {at}"
         );
     }
@@ -134,6 +134,7 @@ fn one_bad_signature_spoils_the_batch() {
     let with = |spoil: fn(&mut Vec<_>)| SignedBatch {
         batch: good.batch.clone(),
         signatures: spoilt(&good.signatures.to_vec(), spoil).into(),
+        lineup: Lineup::ZERO,
     };
     let sealed = |spoilt: SignedBatch| {
         SignedBatch::new(ISSUED, (0..5).map(|leaf| spoilt.get(leaf)).collect()).unwrap()

@@ -28,6 +28,7 @@ fn case(said: [Said; 3]) -> (ReadProof, Reckoning, Vec<Signed<Credits>>) {
             numbering: Nonce([signer as u8; 16]),
             read: Some(ReadPlace { root, place }),
             places: places.into(),
+            committee: 0,
         };
         Signed::new(&network, signer, &validator(signer), credits)
     };

@@ -17,7 +17,7 @@ fn a_position_is_reached_only_in_its_own_incarnation() {
 fn a_set_of_leaves_holds_what_a_list_would() {
     for count in [1, 63, 64, 65, 128, 200] {
         let header = Header {
-            leaves: count as u32,
+            leaves: count as u16,
             ..batch().batch.header()
         };
         let without = |step: usize| {
@@ -27,7 +27,7 @@ fn a_set_of_leaves_holds_what_a_list_would() {
                 .for_each(|leaf| leaves.remove(leaf));
             leaves
         };
-        assert_eq!(Leaves::all(&header).count(), header.leaves);
+        assert_eq!(Leaves::all(&header).count(), u32::from(header.leaves));
 
         let among = without(3);
         assert!((0..count).all(|leaf| among.contains(leaf) == (leaf % 3 != 0)));

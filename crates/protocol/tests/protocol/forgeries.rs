@@ -167,6 +167,7 @@ impl Forger {
             roster,
             turn,
             step,
+            lineup: LineupId::ZERO,
         }
     }
 
@@ -206,6 +207,7 @@ fn claim() -> StateClaim {
     StateClaim {
         time: ISSUED,
         state: genesis(4).state,
+        lineup: LineupId::ZERO,
     }
 }
 
@@ -221,7 +223,7 @@ const REQUESTS: &[Sample<Request>] = &[
     |_| Request::Coverage,
     |_| Request::ShortKey,
     |_| Request::MayWait(80),
-    |forger| Request::Shorten(forger.receipt().into(), ISSUED),
+    |forger| Request::Shorten(forger.receipt().into(), Occasion::Dated(ISSUED)),
     |_| Request::Compact(vec![0]),
     |forger| Request::Certify(forger.certificate()),
     |forger| Request::Deliver(forger.batch_entry()),
@@ -229,11 +231,7 @@ const REQUESTS: &[Sample<Request>] = &[
     |forger| Request::Proofs(vec![forger.equivocation(), forger.equivocation()]),
     |_| Request::Receipt(slot()),
     |_| Request::AccountInfo(address(ALICE)),
-    |_| {
-        Request::Read(Read {
-            queries: vec![reads::query()],
-        })
-    },
+    |_| Request::Read(Read::new(vec![reads::query()])),
     |forger| Request::AwaitParts((0..3).map(|signer| forger.part(signer)).collect()),
     |forger| Request::AwaitBarriers((0..3).map(|signer| forger.barrier(signer)).collect()),
     |_| {
@@ -242,7 +240,7 @@ const REQUESTS: &[Sample<Request>] = &[
             slots: vec![],
         })
     },
-    |_| Request::Undecided(reads::query(), None),
+    |_| Request::Undecided(reads::query(), None, Lineup::ZERO),
     |_| Request::Payments {
         accounts: vec![address(CAROL)],
         from: START,
@@ -296,6 +294,7 @@ const REQUESTS: &[Sample<Request>] = &[
             position: START,
             entries: vec![],
             parked: vec![],
+            lineup: Lineup::ZERO,
         };
         Request::Propose(forger.statement(0, cut))
     },
@@ -309,7 +308,7 @@ const REQUESTS: &[Sample<Request>] = &[
             account,
             lane: 1,
         }];
-        Request::LaneRead(Read { queries })
+        Request::LaneRead(Read::new(queries))
     },
     |_| Request::Lanes(address(ALICE)),
     |_| {
@@ -322,7 +321,15 @@ const REQUESTS: &[Sample<Request>] = &[
     |_| Request::Rosters(Rank::open(0)),
     |forger| {
         let (turn, step, roster) = (7, Step::Back, Digest::default());
-        Request::Ballot(forger.statement(0, Ballot { turn, step, roster }))
+        Request::Ballot(forger.statement(
+            0,
+            Ballot {
+                turn,
+                step,
+                roster,
+                lineup: LineupId::ZERO,
+            },
+        ))
     },
     |forger| {
         let mut hint = || Blocked {
@@ -375,13 +382,13 @@ const REPLIES: &[Sample<Reply>] = &[
     |forger| {
         Reply::PartResult(
             vec![None],
-            forger.statement(0, Query::result(1, Digest::default())),
+            forger.statement(0, Query::result(0, 1, Digest::default())),
         )
     },
     |forger| {
         Reply::PartLaneResult(
             vec![None],
-            forger.statement(0, LaneQuery::result(1, Digest::default())),
+            forger.statement(0, LaneQuery::result(0, 1, Digest::default())),
         )
     },
     |forger| Reply::ReadBarrier(forger.barrier(0)),
@@ -393,6 +400,7 @@ const REPLIES: &[Sample<Reply>] = &[
                 ReadResult {
                     leaves: 1,
                     root: Digest::default(),
+                    committee: 0,
                 },
             ),
         )
@@ -405,6 +413,7 @@ const REPLIES: &[Sample<Reply>] = &[
             transfers,
             more: false,
             unlisted: 0,
+            lineup: LineupId::ZERO,
         };
         Reply::Undecided(forger.statement(0, page))
     },
@@ -472,6 +481,7 @@ const REPLIES: &[Sample<Reply>] = &[
             numbering: Nonce::default(),
             read: None,
             places: vec![Some(1)],
+            committee: 0,
         };
         Reply::Credits(forger.statement(0, page))
     },
@@ -496,7 +506,7 @@ const REPLIES: &[Sample<Reply>] = &[
     |forger| {
         Reply::LaneResult(
             vec![],
-            forger.statement(0, LaneQuery::result(1, Digest::default())),
+            forger.statement(0, LaneQuery::result(0, 1, Digest::default())),
         )
     },
     |forger| {

@@ -80,11 +80,9 @@ fn counters(paid: u64) -> LaneCounters {
 
 /// Two validators have settled a held payment, and one has not.
 fn proof() -> LaneProof {
-    let read = Read {
-        queries: vec![query()],
-    };
+    let read = Read::new(vec![query()]);
     let witness = |(signer, counters)| {
-        let result = LaneQuery::result(1, read.tree(&[counters]).root());
+        let result = LaneQuery::result(0, 1, read.tree(&[counters]).root());
         let signature = Signed::new(&network(), signer, &validator(signer), result).signature;
         LaneWitness {
             signer,
@@ -98,6 +96,7 @@ fn proof() -> LaneProof {
         leaf: 0,
         leaves: 1,
         witnesses,
+        committee: 0,
     }
 }
 

@@ -18,9 +18,7 @@ fn proof(
     range: std::ops::Range<usize>,
 ) -> (ManyQuery, ManyProof) {
     let mut query = question(leaves);
-    let read = Read {
-        queries: query.queries(),
-    };
+    let read = Read::new(query.queries());
     let answer = |signer| {
         let says = |at: usize| match signer {
             2 if at.is_multiple_of(2) => counters(9, u128::MAX, 0),
@@ -30,8 +28,9 @@ fn proof(
         let all = Vec::from_iter((0..leaves).map(says));
         let tree = read.tree(&all);
         let result = ReadResult {
-            leaves: leaves as u32,
+            leaves: leaves as u16,
             root: tree.root(),
+            committee: 0,
         };
         let signed = Signed::new(network, signer, &validator(signer), result);
         (
@@ -44,7 +43,7 @@ fn proof(
     query.accounts = query.accounts[range.clone()].to_vec();
     (
         query,
-        ManyProof::new(range.start as u32, leaves as u32, [2, 0, 1].map(answer)),
+        ManyProof::new(0, range.start as u32, leaves as u16, [2, 0, 1].map(answer)),
     )
 }
 

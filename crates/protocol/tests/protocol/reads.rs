@@ -26,9 +26,7 @@ pub fn proof(network: &Network, said: &[Counters]) -> ReadProof {
         nonce: Nonce([seed; 16]),
         account: address(seed),
     };
-    let read = Read {
-        queries: vec![other(ALICE), query(), other(BOB)],
-    };
+    let read = Read::new(vec![other(ALICE), query(), other(BOB)]);
     let witness = |(&counters, signer)| {
         let tree = read.tree(&[Counters::default(), counters, Counters::default()]);
         let signed = Signed::new(
@@ -38,6 +36,7 @@ pub fn proof(network: &Network, said: &[Counters]) -> ReadProof {
             ReadResult {
                 leaves: 3,
                 root: tree.root(),
+                committee: 0,
             },
         );
         Witness {
@@ -52,6 +51,7 @@ pub fn proof(network: &Network, said: &[Counters]) -> ReadProof {
         leaf: 1,
         leaves: 3,
         witnesses: said.iter().zip(0..).map(witness).collect(),
+        committee: 0,
     }
 }
 
@@ -171,6 +171,7 @@ pub fn pages() -> Vec<Signed<UndecidedPage>> {
             transfers,
             more,
             unlisted: 0,
+            lineup: LineupId::ZERO,
         };
         Signed::new(&network(), signer, &validator(signer), page)
     };
@@ -281,12 +282,7 @@ fn a_transfer_is_undecided_only_at_or_behind_its_senders_contested_slot() {
 /// A barrier signs only this id, so one from an earlier read must not match.
 #[test]
 fn a_reads_id_depends_on_each_nonce_and_each_account() {
-    let id = |second| {
-        Read {
-            queries: vec![query(), second],
-        }
-        .id()
-    };
+    let id = |second| Read::new(vec![query(), second]).id();
     assert_ne!(
         id(spoilt(&query(), |query| query.nonce.0[0] ^= 1)),
         id(query())

@@ -14,6 +14,7 @@ fn prove(roster: Roster, step: Step, signers: &[ValidatorId]) -> ProvedRoster {
         turn: ballot.turn,
         step,
         signatures: signers.iter().map(sign).collect(),
+        lineup: LineupId::ZERO,
     }
 }
 

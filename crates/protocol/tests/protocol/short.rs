@@ -49,7 +49,7 @@ impl Scene {
             epoch: self.network.committee().epoch(),
             transfer: transfer(ALICE, sequence, 1250),
             issued: ISSUED,
-            dated: ISSUED + 1_500,
+            occasion: Occasion::Dated(ISSUED + 1_500),
         }
     }
 
@@ -117,7 +117,7 @@ pub fn vectors() -> Value {
         "bad_keys": Value::from_iter(bad_keys().into_iter().map(bad_key)),
         "transfer": receipt.settled.transfer,
         "issued": ISSUED,
-        "dated": receipt.settled.dated,
+        "dated": ISSUED + 1_500,
         "shares": Vec::from_iter(scene.shares(0).into_values()),
         "code": receipt.to_code(),
         "no_quorum": lone_share(&scene).to_code(),

@@ -37,6 +37,7 @@ fn the_liars_cannot_vouch_for_a_forgery() {
     let unsealed = SignedBatch {
         batch: batch().batch,
         signatures: forged().signatures,
+        lineup: Lineup::ZERO,
     };
     let stolen_name = spoilt(&votes(&[0, 0], &forged()), |copy| copy[1].voter = 1);
     let cases = [

@@ -42,11 +42,7 @@ pub fn exchange() -> (RequestFrame, ReplyFrame) {
 
 #[test]
 fn oversized_and_forged_requests_are_refused() {
-    let read = |count| {
-        ask(Request::Read(Read {
-            queries: vec![reads::query(); count],
-        }))
-    };
+    let read = |count| ask(Request::Read(Read::new(vec![reads::query(); count])));
 
     let forged = ask(Request::Deliver(
         spoilt(&receipts::good()[0], |copy| copy.inclusion.leaf = 1).into(),
@@ -109,6 +105,7 @@ fn a_validators_lies_are_refused() {
         ReadResult {
             leaves: 1,
             root: header.root,
+            committee: 0,
         },
     );
 

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Batch, Certificate, Entry, Header, Receipt, Seal, Signature, SignedBatch, Transfer,
+    Batch, Certificate, Entry, Header, Lineup, Receipt, Seal, Signature, SignedBatch, Transfer,
 };
 use std::{borrow::Cow, io, sync::Arc};
 
@@ -61,6 +61,7 @@ pub(super) fn read_signed_batch(reader: &mut impl io::Read) -> io::Result<Signed
     Ok(SignedBatch {
         batch: stored.batch.open()?,
         signatures: stored.signatures.into(),
+        lineup: Lineup::ZERO,
     })
 }
 

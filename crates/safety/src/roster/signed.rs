@@ -58,7 +58,7 @@ impl SignedBallots {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lantern_protocol::Step;
+    use lantern_protocol::{LineupId, Step};
 
     #[test]
     fn a_clock_that_goes_back_reopens_only_the_turns_of_one_draft() {
@@ -66,6 +66,7 @@ mod tests {
             roster: Digest([draft; 32]),
             turn,
             step: Step::Back,
+            lineup: LineupId::ZERO,
         };
         let (mut signed, mut replayed) = (SignedBallots::default(), SignedBallots::default());
         for (draft, turn) in [(1, 5), (2, 6), (2, 100)] {

@@ -1,4 +1,5 @@
 use crate::fixture::*;
+use lantern_protocol::LineupId;
 
 const TURN: Duration = Duration(30_000);
 
@@ -20,6 +21,7 @@ fn proof(roster: &Roster, turn: u64, step: Step) -> ProvedRoster {
         turn,
         step,
         signatures: Vec::new(),
+        lineup: LineupId::ZERO,
     }
 }
 

@@ -4,8 +4,8 @@
 
 use super::{Cluster, Party};
 use lantern_protocol::{
-    Ballot, BallotSignature, Descriptor, Digest, Protocol, ProvedRoster, Roster, Rosters, Signed,
-    Step, ValidatorId, Verify as _,
+    Ballot, BallotSignature, Descriptor, Digest, LineupId, Protocol, ProvedRoster, Roster, Rosters,
+    Signed, Step, ValidatorId, Verify as _,
     wire::{Reply, ReplyFrame, Request, RosterPage},
 };
 use lantern_validator_rules::{Connection, Input};
@@ -111,6 +111,7 @@ impl Cluster {
             turn: ballot.turn,
             step: ballot.step,
             signatures: self.signers_with_liars(&ballot).map(sign).collect(),
+            lineup: LineupId::ZERO,
         };
         let reply = Reply::Rosters(Box::new(RosterPage {
             rank: proved.rank(),

@@ -168,9 +168,7 @@ impl Cluster {
             nonce,
             account: self.founding.address(wallet),
         };
-        let request = Request::Read(Read {
-            queries: vec![query],
-        });
+        let request = Request::Read(Read::new(vec![query]));
         let witnesses = self.gather(request, validators, |signer, reply| match reply {
             Reply::ReadResult(counters, result) => Some(Witness {
                 signer,
@@ -184,6 +182,7 @@ impl Cluster {
             leaf: 0,
             leaves: 1,
             witnesses,
+            committee: 0,
         };
         Some((query, proof))
     }
@@ -200,9 +199,7 @@ impl Cluster {
             account: self.founding.address(wallet),
             lane,
         };
-        let request = Request::LaneRead(Read {
-            queries: vec![query],
-        });
+        let request = Request::LaneRead(Read::new(vec![query]));
         let witnesses = self.gather(request, validators, |signer, reply| match reply {
             Reply::LaneResult(counters, result) => Some(LaneWitness {
                 signer,
@@ -216,6 +213,7 @@ impl Cluster {
             leaf: 0,
             leaves: 1,
             witnesses,
+            committee: 0,
         };
         proof.verify(&self.founding.network, &query).ok()
     }

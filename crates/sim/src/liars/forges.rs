@@ -7,8 +7,9 @@
 
 use super::{Lie, Mouth, To};
 use lantern_protocol::{
-    Account, Certificate, Checkpoint, ChunkWriter, Digest, Entry, Millis, Position, ReadBarrier,
-    Signed, SignedBatch, SignedTransfer, StateClaim, Statement, Transfer, ValidatorId, Vote,
+    Account, Certificate, Checkpoint, ChunkWriter, Digest, Entry, LineupId, Millis, Position,
+    ReadBarrier, Signed, SignedBatch, SignedTransfer, StateClaim, Statement, Transfer, ValidatorId,
+    Vote,
     wire::{Page, Reply, ReportedLock, Request},
 };
 use lantern_validator_rules::Audience;
@@ -106,6 +107,7 @@ impl Lie for Forges {
         let claim = StateClaim {
             time: Millis::MAX,
             state: mouth.identity.network.genesis().state,
+            lineup: LineupId::ZERO,
         };
         let signer = mouth.dice.below(mouth.identity.network.size()) as ValidatorId;
         mouth.tell(
@@ -195,6 +197,7 @@ impl Forges {
         let claim = StateClaim {
             time: mouth.now.wall,
             state: writer.finish(put),
+            lineup: LineupId::ZERO,
         };
 
         assert_eq!(

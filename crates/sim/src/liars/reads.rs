@@ -3,8 +3,8 @@
 
 use super::{Lie, Mouth, To};
 use lantern_protocol::{
-    Counters, Credits, CreditsQuery, Digest, LaneCounters, LaneQuery, Nonce, Position, Question,
-    Read, ReadBarrier, ReadPlace, ReadResult, Slot, UndecidedPage,
+    Counters, Credits, CreditsQuery, Digest, LaneCounters, LaneQuery, Nonce, Position, Read,
+    ReadBarrier, ReadPlace, ReadResult, Slot, UndecidedPage,
     wire::{Reply, Request, RequestError},
 };
 
@@ -84,6 +84,7 @@ fn misplace(mouth: &mut Mouth, to: To, query: &CreditsQuery) {
         numbering: Nonce::default(),
         read: query.roots.last().map(|&root| ReadPlace { root, place: 1 }),
         places: places.collect(),
+        committee: 0,
     };
     mouth.reply(to, Reply::Credits(mouth.sign(credits)));
 }
@@ -120,7 +121,7 @@ fn misread_lanes(mouth: &mut Mouth, to: To, read: &Read<LaneQuery>) {
         undecided: false,
     };
     let counters: Vec<_> = read.queries.iter().map(invent).collect();
-    let result = LaneQuery::result(counters.len() as u32, read.tree(&counters).root());
+    let result = read.result(read.tree(&counters).root());
     mouth.reply(to, Reply::LaneResult(counters, mouth.sign(result)));
 }
 
@@ -134,8 +135,9 @@ fn misread(mouth: &mut Mouth, to: To, read: &Read) {
     };
     let counters: Vec<_> = read.queries.iter().map(|_| invent()).collect();
     let read_result = mouth.sign(ReadResult {
-        leaves: counters.len() as u32,
+        leaves: counters.len() as u16,
         root: read.tree(&counters).root(),
+        committee: 0,
     });
     mouth.reply(to, Reply::ReadResult(counters, read_result));
 }

@@ -251,13 +251,7 @@ fn reads_that_wait_share_their_lists_of_locks_and_still_miss_nothing() {
             nonce: Default::default(),
         };
         query.nonce.0[..2].copy_from_slice(&nth.to_le_bytes());
-        cluster.tell(
-            from,
-            [0],
-            Request::Read(Read {
-                queries: vec![query],
-            }),
-        )
+        cluster.tell(from, [0], Request::Read(Read::new(vec![query])))
     };
     let readers = [(); 4].map(|()| cluster.add_client());
     for nth in 0..300 {

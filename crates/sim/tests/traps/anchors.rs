@@ -57,7 +57,7 @@ pub(super) fn read_of_the_shop(cluster: &Cluster) -> Request {
         account: cluster.founding.address(SHOP),
     };
     let queries = vec![query];
-    Request::Read(Read { queries })
+    Request::Read(Read::new(queries))
 }
 
 pub(super) fn bob_pays(cluster: &mut Cluster, voters: &[ValidatorId]) {
@@ -406,8 +406,8 @@ fn every_kind_of_read_waits_for_the_anchor() {
     let (roots, slots) = (vec![Default::default()], Vec::new());
     for request in [
         read_of_the_shop(&cluster),
-        Request::LaneRead(Read { queries }),
-        Request::Undecided(Query { nonce, account }, None),
+        Request::LaneRead(Read::new(queries)),
+        Request::Undecided(Query { nonce, account }, None, Lineup::ZERO),
         Request::Credits(CreditsQuery { roots, slots }),
     ] {
         cluster.set_anchor_down(0, true);

@@ -2,7 +2,7 @@
 
 use super::*;
 use lantern_protocol::{
-    Cut, Invalid, Position, Signed,
+    Cut, Invalid, Lineup, Position, Signed,
     wire::{Delivery, Reply, Request, VoteRefusal},
 };
 use lantern_validator_rules::Disk;
@@ -32,6 +32,7 @@ fn no_cut_makes_a_signer_go_back_on_an_earlier_one() {
             position: Position::default(),
             entries: Vec::new(),
             parked: Vec::new(),
+            lineup: Lineup::ZERO,
         };
         let cut = Signed::new(
             &cluster.founding.network,
@@ -92,6 +93,7 @@ fn a_cut_that_brings_back_the_old_checkpoint_only_puts_off_the_next() {
             position: Position::default(),
             entries: Vec::new(),
             parked: Vec::new(),
+            lineup: Lineup::ZERO,
         };
         let cut = Signed::new(&founding.network, LIAR, &founding.keys[3], cut);
         cluster.tell(LIAR, signers.iter().copied(), Request::Propose(cut));

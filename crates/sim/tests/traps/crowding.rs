@@ -105,9 +105,7 @@ fn read_of(cluster: &Cluster, queries: usize) -> Request {
         nonce: Nonce::default(),
         account: cluster.founding.address(ALICE),
     };
-    Request::Read(Read {
-        queries: vec![query; queries],
-    })
+    Request::Read(Read::new(vec![query; queries]))
 }
 
 /// Sends validator 0 a read, then `flood`, and then the barriers. Returns whether it still answered.

@@ -2,8 +2,8 @@
 
 use super::*;
 use lantern_protocol::{
-    Certificate, Cut, Entry, MAX_RUN, Millis, Position, Shortfall, Signed, SignedBatch, Vote,
-    wire::Request,
+    Certificate, Cut, Entry, Lineup, MAX_RUN, Millis, Position, Shortfall, Signed, SignedBatch,
+    Vote, wire::Request,
 };
 use lantern_validator_rules::{Disk, DiskPressure};
 use std::ops::Range;
@@ -466,6 +466,7 @@ fn speak_as_backup(cluster: &mut Cluster, proposer: ValidatorId) {
         position: Position::default(),
         entries: Vec::new(),
         parked: Vec::new(),
+        lineup: Lineup::ZERO,
     };
     let founding = cluster.founding.clone();
     let cut = Signed::new(&founding.network, LIAR, &founding.keys[3], cut);

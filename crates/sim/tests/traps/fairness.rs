@@ -120,7 +120,7 @@ fn a_read_needs_no_second_try_because_collectors_saw_the_payment_just_after_it()
             nonce: Nonce([sequence as u8; 16]),
             account: cluster.founding.address(SHOP),
         }];
-        let read = Request::Read(Read { queries });
+        let read = Request::Read(Read::new(queries));
         cluster.tell(client, 1..16, read.clone());
         cluster.run(20);
         cluster.tell(client, 1..16, Request::Vote(batch));

@@ -37,7 +37,7 @@ fn a_list_ends_though_its_senders_keep_thawing() {
     let mut list = None;
     for receipt in receipts {
         cluster.deliver(0, receipt).unwrap();
-        let request = Request::Undecided(query(&cluster, SHOP), None);
+        let request = Request::Undecided(query(&cluster, SHOP), None, Lineup::ZERO);
         let id = *list.get_or_insert_with(|| cluster.tell(cluster.client(), [0], request));
         let Some((_, Reply::Undecided(page))) = cluster.await_reply(id, cluster.now() + 100) else {
             continue;
@@ -147,7 +147,7 @@ fn lists_that_a_gateway_passes_on_take_none_of_its_reads() {
         cluster.tell(
             cluster.client(),
             [0],
-            Request::Undecided(query(&cluster, RIVAL), None),
+            Request::Undecided(query(&cluster, RIVAL), None, Lineup::ZERO),
         );
     }
 

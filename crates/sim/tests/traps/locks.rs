@@ -341,11 +341,12 @@ fn a_read_says_so_if_its_only_witness_to_a_payment_has_forgotten_it() {
         nonce: Nonce::default(),
         account: cluster.founding.address(SHOP),
     };
-    let is_incomplete =
-        |cluster: &mut Cluster| match cluster.ask(0, Request::Undecided(query, None)) {
-            Some(Reply::Undecided(page)) => page.statement.unlisted > 0,
-            other => panic!("{other:?}"),
-        };
+    let is_incomplete = |cluster: &mut Cluster| match cluster
+        .ask(0, Request::Undecided(query, None, Lineup::ZERO))
+    {
+        Some(Reply::Undecided(page)) => page.statement.unlisted > 0,
+        other => panic!("{other:?}"),
+    };
     assert!(is_incomplete(&mut cluster));
 
     cluster.heal();
@@ -367,7 +368,7 @@ fn unlisted(cluster: &mut Cluster) -> u64 {
         nonce: Nonce::default(),
         account: cluster.founding.address(BOB),
     };
-    match cluster.ask(0, Request::Undecided(query, None)) {
+    match cluster.ask(0, Request::Undecided(query, None, Lineup::ZERO)) {
         Some(Reply::Undecided(page)) => page.statement.unlisted,
         other => panic!("{other:?}"),
     }
@@ -499,6 +500,7 @@ fn questions_about_a_frozen_account_bring_only_so_many_of_its_locks_each_second(
                 account: alice,
             },
             None,
+            Lineup::ZERO,
         )
     }];
     for question in questions {

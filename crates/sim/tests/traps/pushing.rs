@@ -24,7 +24,7 @@ fn begin_a_read(cluster: &mut Cluster) -> u64 {
         nonce: Nonce::default(),
         account: cluster.founding.address(SHOP),
     }];
-    cluster.tell(cluster.client(), 0..4, Request::Read(Read { queries }))
+    cluster.tell(cluster.client(), 0..4, Request::Read(Read::new(queries)))
 }
 
 /// What a quorum's results say that the shop was paid.
@@ -71,7 +71,7 @@ fn a_read_with_a_used_nonce_gets_new_barriers() {
         nonce: Nonce::default(),
         account: cluster.founding.address(SHOP),
     }];
-    let request = Request::Read(Read { queries });
+    let request = Request::Read(Read::new(queries));
     cluster.tell(cluster.client(), 0..3, request.clone());
     cluster.run(100);
 

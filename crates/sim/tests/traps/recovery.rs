@@ -1,7 +1,10 @@
 //! Old and lost disks.
 
 use super::*;
-use lantern_protocol::wire::{Reply, Request, RequestError, VoteRefusal};
+use lantern_protocol::{
+    Occasion,
+    wire::{Reply, Request, RequestError, VoteRefusal},
+};
 
 #[test]
 fn a_forgotten_vote_can_never_join_a_certificate() {
@@ -200,7 +203,10 @@ fn a_short_receipt_settles_though_its_signers_lose_their_disks_in_turn() {
     cluster.collect(&cluster.batch(&[other]), &[2, 3], &[]);
     let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
     let shares = |cluster: &mut Cluster, signer, dated| {
-        let answer = cluster.ask(signer, Request::Shorten(receipt.clone().into(), dated));
+        let answer = cluster.ask(
+            signer,
+            Request::Shorten(receipt.clone().into(), Occasion::Dated(dated)),
+        );
         answer.unwrap() == Reply::Delivered(Delivery::Settled)
     };
     let recovers = |cluster: &mut Cluster, signer| {

@@ -80,13 +80,7 @@ fn one_batch_that_is_repeated_does_not_stop_reads() {
             nonce: Nonce([nonce; _]),
             account: cluster.founding.address(SHOP),
         };
-        let id = cluster.tell(
-            cluster.client(),
-            [0],
-            Request::Read(Read {
-                queries: vec![query],
-            }),
-        );
+        let id = cluster.tell(cluster.client(), [0], Request::Read(Read::new(vec![query])));
         let is_marked = (0..20).any(|_| {
             repeat(&mut cluster);
             cluster.await_reply(id, cluster.now() + 100).is_some()

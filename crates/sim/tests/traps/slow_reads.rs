@@ -218,7 +218,11 @@ fn a_list_shows_or_waits_for_a_transfer_whose_sender_thawed_meanwhile() {
             nonce: Nonce::default(),
             account: cluster.founding.address(SHOP),
         };
-        let id = cluster.tell(cluster.client(), [0], Request::Undecided(query, None));
+        let id = cluster.tell(
+            cluster.client(),
+            [0],
+            Request::Undecided(query, None, Lineup::ZERO),
+        );
         cluster.run(100);
         cluster.deliver(0, first_receipt).unwrap();
         if refreezes {
@@ -257,9 +261,7 @@ fn a_read_cannot_be_kept_for_ever() {
         nonce: Nonce::default(),
         account: cluster.founding.address(SHOP),
     };
-    let request = Request::Read(Read {
-        queries: vec![query],
-    });
+    let request = Request::Read(Read::new(vec![query]));
     let ask = RequestFrame {
         id: cluster.tell(cluster.client(), [0], request.clone()),
         request,
@@ -299,9 +301,7 @@ fn a_barrier_in_part_counts_only_for_the_queries_that_it_covers() {
         nonce: Nonce::default(),
         account: founding.address(wallet),
     };
-    let read = Read {
-        queries: vec![query(SHOP), query(BOB)],
-    };
+    let read = Read::new(vec![query(SHOP), query(BOB)]);
     let id = cluster.tell(client, [0, 2], Request::Read(read.clone()));
     let request = Request::AwaitParts(Vec::new());
     cluster.send(client, [0], &RequestFrame { id, request });

@@ -130,7 +130,7 @@ fn pushes_go_on_while_polls_are_late_but_not_for_ever() {
             nonce: Nonce([expected; 16]),
             account: cluster.founding.address(SHOP),
         }];
-        cluster.tell(cluster.client(), [0], Request::Read(Read { queries }));
+        cluster.tell(cluster.client(), [0], Request::Read(Read::new(queries)));
         cluster.run(200);
         assert_eq!(pushes.swap(0, Relaxed), usize::from(expected));
     }

@@ -11,7 +11,7 @@
 use crate::{
     event::Event, follow::Follower, net::Net, replica::Replica, tuning::checkpoint::MAX_LISTED,
 };
-use lantern_protocol::{Cut, Lane, Network, ValidatorId, wire::Request};
+use lantern_protocol::{Cut, Lane, Lineup, Network, ValidatorId, wire::Request};
 use lantern_safety::{Duration, Instant, WallTime};
 use std::cmp::Reverse;
 
@@ -287,5 +287,6 @@ fn our_cut(replica: &Replica) -> Option<Cut> {
         position: safety.position(),
         entries: entries.into_iter().collect(),
         parked,
+        lineup: Lineup::ZERO,
     })
 }

@@ -24,9 +24,7 @@ fn sign<Q: Question<Result: LogClaim, Counters: 'static>>(
         .map(|(query, is_ready)| is_ready.then(|| count(query)))
         .collect();
     let root = read.part_tree(leaves.iter().copied()).root();
-    let result = replica
-        .safety()
-        .sign_claim(Q::result(leaves.len() as u32, root));
+    let result = replica.safety().sign_claim(read.result(root));
     let whole = leaves.iter().copied().collect::<Option<_>>();
     (result.map_with(whole.ok_or(leaves), reply), root)
 }

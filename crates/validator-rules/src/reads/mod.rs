@@ -159,10 +159,11 @@ impl Reads {
     ) -> Result<(), RequestError> {
         let plain = |&LaneQuery { nonce, account, .. }: &LaneQuery| Query { nonce, account };
         let queries = lanes.queries.iter().map(plain).collect();
+        let lineup = lanes.lineup.clone();
         self.begin(
             now,
             to,
-            Read { queries },
+            Read { queries, lineup },
             Some(lanes),
             Wanted::ReadBarrier,
             round,
@@ -444,7 +445,8 @@ impl Reading {
     }
 
     fn send_list(&self, replica: &Replica, net: &mut Net, after: Option<Slot>) {
-        let page = undecided::page(replica, self.read.queries[0], after, self.arrived_at);
+        let (query, lineup) = (self.read.queries[0], self.read.lineup.id());
+        let page = undecided::page(replica, query, after, lineup, self.arrived_at);
 
         // Each transfer comes with the two of its proof.
         match net.charge_for_answer(replica, self.to.source, 3 * page.transfers.len()) {

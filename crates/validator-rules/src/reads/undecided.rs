@@ -13,7 +13,8 @@
 
 use crate::replica::{Contest, Replica, candidates};
 use lantern_protocol::{
-    Address, Equivocation, Lane, MAX_RUN, Query, SignedTransfer, Slot, Undecided, UndecidedPage,
+    Address, Equivocation, Lane, LineupId, MAX_RUN, Query, SignedTransfer, Slot, Undecided,
+    UndecidedPage,
 };
 use lantern_safety::{Instant, Locked};
 
@@ -24,6 +25,7 @@ pub(super) fn page(
     replica: &Replica,
     query: Query,
     after: Option<Slot>,
+    lineup: LineupId,
     since: Instant,
 ) -> UndecidedPage {
     let account = query.account;
@@ -64,6 +66,7 @@ pub(super) fn page(
     }
 
     UndecidedPage {
+        lineup,
         query,
         after,
         transfers,

@@ -44,7 +44,7 @@ impl Replica {
         let entry = Entry::Batch(seen.batch.clone(), certificate);
         if self.learn(entry, None) {
             self.certificate_delay
-                .observe(voted_at, self.now.steady, transfers);
+                .observe(voted_at, self.now.steady, transfers.into());
         }
     }
 

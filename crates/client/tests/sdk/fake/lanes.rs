@@ -141,7 +141,7 @@ pub(super) async fn read(
     };
 
     let queries = vec![query];
-    let result = LaneQuery::result(1, Read { queries }.tree(&[counters]).root());
+    let result = LaneQuery::result(0, 1, Read::new(queries).tree(&[counters]).root());
     let witness = |signer| LaneWitness {
         signer,
         counters,
@@ -152,6 +152,7 @@ pub(super) async fn read(
         leaf: 0,
         leaves: 1,
         witnesses: fake.signers().map(witness).collect(),
+        committee: 0,
     })
 }
 

@@ -36,9 +36,7 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     }
 
     flood.ask_validators(&mut tasks, 1, false, || match rand::random() {
-        true => Request::Read(Read {
-            queries: (0..MAX_QUERIES).map(|_| query()).collect(),
-        }),
+        true => Request::Read(Read::new((0..MAX_QUERIES).map(|_| query()).collect())),
         false => Request::Export(Position::default()),
     });
     flood.run_to_the_end(tasks).await;

@@ -188,9 +188,7 @@ impl Liar {
                     nonce: Nonce(rand::random()),
                     account: self.key.address(),
                 };
-                Request::Read(Read {
-                    queries: vec![query],
-                })
+                Request::Read(Read::new(vec![query]))
             } else {
                 Request::Blob(self.chunk)
             };

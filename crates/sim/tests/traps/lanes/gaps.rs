@@ -10,7 +10,9 @@ fn unlisted(cluster: &mut Cluster, wallet: usize) -> u64 {
         nonce: Nonce([1; _]),
         account: cluster.founding.address(wallet),
     };
-    let Some(Reply::Undecided(page)) = cluster.ask(0, Request::Undecided(query, None)) else {
+    let Some(Reply::Undecided(page)) =
+        cluster.ask(0, Request::Undecided(query, None, Lineup::ZERO))
+    else {
         panic!("the list comes");
     };
     assert_eq!(page.statement.transfers, []);

@@ -220,7 +220,9 @@ fn one_senders_many_rivals_leave_other_accounts_lists_whole() {
         nonce: Nonce::default(),
         account: founding.address(BOB),
     };
-    let Some(Reply::Undecided(page)) = cluster.ask(0, Request::Undecided(query, None)) else {
+    let Some(Reply::Undecided(page)) =
+        cluster.ask(0, Request::Undecided(query, None, Lineup::ZERO))
+    else {
         panic!("the list comes");
     };
     assert_eq!(

@@ -99,7 +99,11 @@ fn a_recalled_entry_has_its_receipts_found_and_moves_no_money() {
     let state = network().genesis().state;
     let snapshot = Snapshot {
         checkpoint: Checkpoint {
-            claim: StateClaim { time: 0, state },
+            claim: StateClaim {
+                time: 0,
+                state,
+                lineup: LineupId::ZERO,
+            },
             signatures: Vec::new(),
         },
         covered: 9,
