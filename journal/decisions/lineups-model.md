@@ -60,7 +60,8 @@ It still assumes that order. The random lengths that now give it are only argued
 The models were first two programs of their own. They now share [one search](../../crates/model/src/attack.rs), but not the other models' `stateright`.
 The attacker first picks a goal, and a case has up to tens of thousands of those, mostly with few states. A checker with its own threads for each would not suit that. It was not tried.
 
-The split changed no rule. Every safe case in CI that the first programs also had visits exactly as many states as it did there.
+The split changed no rule. Every safe case in CI that the first programs also had visits exactly as many states as it did there. So do the ballots, and the 17 long cases of 22 that were run again.
+Time ran out before `long_two_keys_of_7`, `long_words_of_4`, `long_words_of_7`, `long_words_and_reads`, `long_words_and_a_kept_store`. Their results are from the first programs.
 The workspace's overflow checks found one slip: a shift by a later key's life, in a test that only the flaw `NoJump` used. It changed no result.
 
 ## Taken on argument
