@@ -1,43 +1,16 @@
 // The back office, in real Chromium, on a phone and on a desktop.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { appendFileSync, readFileSync } from "node:fs";
-import { join } from "node:path";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { DESKTOP, launch, look as lookAt, PHONE, visit } from "./browser.js";
-import { freePort, startDemo } from "./demo.js";
+import { openOffice } from "./office.js";
 
 const WIDE = { viewport: { width: 1280, height: 800 } };
 
 test("the dashboard", { timeout: 600_000 }, async (t) => {
-  // Hooks run in the order of their making, and the service must have stopped before the demo's folder is removed.
-  let stopService;
-  t.after(() => stopService?.());
-  const { folder: cwd } = await startDemo(t);
-  const lantern = (...words) => JSON.parse(execFileSync(process.env.LANTERN, [...words, "--json"], { cwd }));
-  const alice = ["--wallet", "localnet/wallets/alice"];
-  const { address } = lantern("address", ...alice);
-
-  lantern("wallet", "create", "--test", "--wallet", "till");
-  const listen = `127.0.0.1:${await freePort()}`;
-  const { url, api_key: owner } = lantern("merchant", "init", "--name", "Corner Books", "--wallet", "till", "--listen", listen);
-  appendFileSync(join(cwd, "merchant.toml"), '\n[limits]\nper_payout = "5000"\n');
-  const keyWith = (name, scopes) => lantern("merchant", "key", name, "--scopes", scopes).api_key;
-  const [till, manager] = [keyWith("till", "invoices"), keyWith("manager", "read,refunds,approve,operate")];
-  const service = spawn(process.env.LANTERN, ["merchant"], { cwd, stdio: "ignore" });
-  const exit = once(service, "exit");
-  stopService = () => (service.kill("SIGKILL"), exit);
-  while (!(await fetch(`${url}/health`).catch(() => null))?.ok) await sleep(100);
-
-  async function api(path, body) {
-    const headers = { authorization: `Bearer ${owner}`, "content-type": "application/json", "idempotency-key": crypto.randomUUID() };
-    const response = await fetch(`${url}/v1/${path}`, { headers, ...(body && { method: "POST", body: JSON.stringify(body) }) });
-    assert.ok(response.ok, path);
-    return response.json();
-  }
+  const { lantern, alice, address, url, till, manager, api } = await openOffice(t);
   async function sell(description, order_id, amount) {
     const invoice = await api("invoices", { description, order_id, amount, metadata: { till: "front" } });
     lantern("pay", invoice.payment_link, ...alice);
@@ -115,7 +88,7 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
 
   await unfold("Statement");
   await page.getByLabel("From").fill("2020-01-01");
-  await page.getByLabel("Until").fill("2020-02-01");
+  await page.getByLabel("To", { exact: true }).fill("2020-01-31");
   await page.getByLabel("Offset").fill("+02:00");
   await look("statement");
   const [download] = await Promise.all([page.waitForEvent("download"), press("Download")]);
@@ -198,7 +171,7 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   await page.goto(`${url}/dashboard/invoices/${sale.id}`);
   await unfold("Keep the money");
   await press("Yes, keep it");
-  await page.getByText("The shop has chosen to keep it").waitFor();
+  await page.getByText("The shop has chosen to keep 12.50").waitFor();
   assert.ok((await api("invoices?attention=true")).every(({ id }) => id !== sale.id));
 
   // An order comes before newer ones that only contain its number.

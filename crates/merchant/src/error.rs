@@ -67,6 +67,14 @@ pub enum Error {
     /// A refund is not possible.
     #[error("{0}")]
     NotRefundable(String),
+    /// Money cannot be kept while some of it is on its way back.
+    #[error(
+        "Nothing was done, since a refund of this money is pending. Cancel that, or wait for it."
+    )]
+    RefundPending,
+    /// A form would cancel an invoice that has been paid.
+    #[error("Nothing was done, since this invoice was paid before it could be cancelled.")]
+    PaidFirst,
     /// What a form was drawn from has changed.
     #[error("Nothing was done, since this has changed after the page was drawn. Open it again.")]
     Outdated,
@@ -136,7 +144,8 @@ impl Error {
                 "wrong_method",
                 "Use a method that the `Allow` header names.",
             ),
-            Self::Outdated => (409, "outdated", "Look at it again."),
+            Self::RefundPending => (409, "refund_pending", "Cancel the refund, or wait for it."),
+            Self::Outdated | Self::PaidFirst => (409, "outdated", "Look at it again."),
             Self::NotCancellable(_) => (409, "not_cancellable", "Look it up, and wait for it."),
             Self::MayBePaid(_) => (
                 409,

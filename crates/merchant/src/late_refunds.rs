@@ -99,16 +99,21 @@ async fn send_back(merchant: &Merchant, invoice: &str, payment: &str) -> Result<
     if invoice.status == Status::Open || may_be_sold || !invoice.is_after_closing(payment.made_at) {
         return Ok(());
     }
-    let id = invoice.id.to_string();
-    if merchant.books.is_dismissed(&id, invoice.received).await? {
+    // First, so that a later dismissal refuses the refund.
+    let dismissal = merchant.books.dismissal_of(&payment).await?;
+    if merchant.books.is_kept(&payment).await? {
         return Ok(());
     }
     let key = format!("{REQUESTER}/{}", payment.id);
     let mut forgotten = merchant.books.forgotten_refunds(&payment).await?;
-    let basis = refund_basis(&payment, Some(&invoice), &forgotten);
+    let basis = refund_basis(&payment, Some(&invoice), &forgotten, dismissal);
     // If this very refund was forgotten, asking for the same amount again claims it.
     forgotten.retain(|it| it.reference != refund_id(&key, payment.slot()));
-    let amount = (merchant.books.surplus(&invoice, &forgotten).await?)
+    let amount = (merchant
+        .books
+        .odd_money_after(&invoice, &forgotten)
+        .await?
+        .owed)
         .min(payment.refundable().into()) as u64;
     let order = RefundOrder {
         key: &key,

@@ -138,12 +138,15 @@ impl Merchant {
             Scope::Refunds
         }])?;
         let record: R = self.look_up(id).await?;
-        if let Some(concern) = record.concern(&self.books).await? {
-            if basis.is_some_and(|basis| basis != concern.figure.to_string()) {
+        let figure = record.concern(&self.books).await?.map(|it| it.figure);
+        if let Some(basis) = basis {
+            // A form that is sent twice finds its own dismissal.
+            let now = figure.unwrap_or(self.books.dismissal(id).await?);
+            if basis != now.to_string() {
                 return Err(Error::Outdated);
             }
-            self.books.dismiss(&concern).await?;
         }
+        self.books.dismiss(id, figure).await?;
         Ok(record)
     }
 
@@ -175,7 +178,7 @@ impl Merchant {
         let payout: Payout = self.look_up(id).await?;
         caller.needs(&[scope_of(&payout), Scope::Approve])?;
         self.wallet()?;
-        patiently(|| self.books.cancel_payout(payout.id)).await
+        patiently(|| self.books.cancel_payout(payout.id, caller.name())).await
     }
 }
 

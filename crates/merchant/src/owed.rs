@@ -4,13 +4,18 @@ use crate::{Error, Exception, Invoice, Payout, PayoutStatus, books::Books, recor
 
 /// All that can make less of `payment` owed. More money coming in does not change it, nor a refund's being confirmed.
 ///
-/// Here and below, `forgotten` is what `Books::forgotten_refunds` gives.
-pub fn refund_basis(payment: &Payment, invoice: Option<&Invoice>, forgotten: &[Payout]) -> String {
+/// Here and below, `forgotten` is what `Books::forgotten_refunds` gives, and `dismissal` what `Books::dismissal_of` does.
+pub fn refund_basis(
+    payment: &Payment,
+    invoice: Option<&Invoice>,
+    forgotten: &[Payout],
+    dismissal: u128,
+) -> String {
     let sums = |it: &Invoice| [it.earnings(), it.refunded + it.refunding];
     let [earned, returned] = invoice.map(sums).unwrap_or_default();
     let is_overlooked = invoice.is_some_and(|it| it.exception == Some(Exception::Overlooked));
     let (left, made_at, found) = (payment.refundable(), payment.made_at, forgotten.len());
-    format!("{left}-{made_at}-{earned}-{returned}-{found}-{is_overlooked}")
+    format!("{left}-{made_at}-{earned}-{returned}-{found}-{is_overlooked}-{dismissal}")
 }
 
 /// How much of `payment` has neither gone back nor been promised.
@@ -20,11 +25,20 @@ pub fn left_to_refund(payment: &Payment, forgotten: &[Payout]) -> u64 {
     amounts.fold(payment.refundable(), u64::saturating_sub)
 }
 
+/// What the shop holds of an invoice beyond what it has earned, and has not undertaken to return.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct OddMoney {
+    /// The part that its payers are owed.
+    pub owed: u128,
+    /// The part that the shop has chosen to keep.
+    pub kept: u128,
+}
+
 impl Books {
-    /// What the payers of `invoice` are owed, and have not been promised.
-    pub(crate) async fn owed(&self, invoice: &Invoice) -> Result<u128, Error> {
+    /// The odd money of `invoice`.
+    pub(crate) async fn odd_money(&self, invoice: &Invoice) -> Result<OddMoney, Error> {
         if invoice.received <= invoice.earnings() {
-            return Ok(0);
+            return Ok(OddMoney::default());
         }
         let id = [invoice.id.to_string().into()];
         let mut forgotten = Vec::new();
@@ -34,17 +48,36 @@ impl Books {
         {
             forgotten = self.forgotten_refunds(&any).await?;
         }
-        self.surplus(invoice, &forgotten).await
+        self.odd_money_after(invoice, &forgotten).await
     }
 
-    /// What the shop holds of `invoice` beyond what it has earned, and has not yet undertaken to return.
-    ///
-    /// A refund returns the surplus that there was when it was asked for. The rest of it comes out of the price, as for
-    /// damaged goods, and so takes nothing from whoever pays afterwards.
-    pub(crate) async fn surplus(
+    /// The same, given its `forgotten` refunds. What had come by a dismissal counts as a price does.
+    pub(crate) async fn odd_money_after(
         &self,
         invoice: &Invoice,
         forgotten: &[Payout],
+    ) -> Result<OddMoney, Error> {
+        let all = self.surplus(invoice, forgotten, invoice.earnings()).await?;
+        let dismissal = self.dismissal(&invoice.id.to_string()).await?;
+        let owed = match dismissal > invoice.earnings() {
+            true => self.surplus(invoice, forgotten, dismissal).await?.min(all),
+            false => all,
+        };
+        Ok(OddMoney {
+            owed,
+            kept: all - owed,
+        })
+    }
+
+    /// What the shop holds of `invoice` beyond `price`, and has not yet undertaken to return.
+    ///
+    /// A refund returns the surplus that there was when it was asked for. The rest of it comes out of the price, as for
+    /// damaged goods, and so takes nothing from whoever pays afterwards.
+    async fn surplus(
+        &self,
+        invoice: &Invoice,
+        forgotten: &[Payout],
+        price: u128,
     ) -> Result<u128, Error> {
         let (clause, id) = ("WHERE invoice = $1", [invoice.id.to_string().into()]);
 
@@ -53,7 +86,6 @@ impl Books {
         refunds.extend_from_slice(forgotten);
         refunds.sort_by_key(|refund| refund.created_at);
 
-        let price = invoice.earnings();
         if refunds.is_empty() {
             return Ok(invoice.received.saturating_sub(price));
         }

@@ -1,9 +1,12 @@
 //! What needs a person, until its money has gone back or someone has *dismissed* it.
 //!
-//! A dismissal is a mark that holds a figure of the record, such as what an invoice has received. So more money undoes it.
+//! A dismissal is a mark that holds a figure of the record, such as what an invoice has received. So more money needs
+//! attention again, while what was there stays *kept*. Nothing is dismissed while its refund is pending, and a refund's
+//! form is refused after a dismissal. Both are checked in the write, so the two cannot cross.
 
-use super::{Books, lane_start};
+use super::{Books, PENDING, Write, lane_notes::note, lane_start, sql};
 use crate::{Error, Invoice, Payout, PayoutStatus, Status, owed::left_to_refund, records::Payment};
+use sqlx::AnyConnection;
 
 /// The condition that a row of `table` is not dismissed at `figure`, which is text.
 pub fn undismissed(table: &str, figure: &str) -> String {
@@ -23,13 +26,58 @@ fn mark_of(id: &str) -> String {
     format!("dismissed {id}")
 }
 
+/// The record whose dismissal keeps `payment`: its invoice, or else itself.
+fn keeper_of(payment: &Payment) -> String {
+    (payment.invoice).map_or_else(|| payment.id.clone(), |id| id.to_string())
+}
+
+/// Refuses the invoice or payment with `id` if a refund of it is pending.
+async fn needs_no_refund(db: &mut AnyConnection, id: &str) -> Result<(), Error> {
+    let clause = format!("WHERE (invoice = $1 OR payment = $1) AND {PENDING} LIMIT 1");
+    let pending: Vec<Payout> = sql::select(db, &clause, &[id.into()]).await?;
+    pending.is_empty().then_some(()).ok_or(Error::RefundPending)
+}
+
+impl Write<'_> {
+    /// As [`Books::dismissal_of`].
+    pub(super) async fn dismissal_of(&mut self, payment: &Payment) -> Result<u128, Error> {
+        note(&mut self.db, &mark_of(&keeper_of(payment))).await
+    }
+}
+
 impl Books {
-    pub async fn dismiss(&self, concern: &Concern) -> Result<(), Error> {
-        self.raise(&mark_of(&concern.id), concern.figure).await
+    /// Dismisses the record with `id` at `figure`. With none, it needs no attention, and this only checks why.
+    pub async fn dismiss(&self, id: &str, figure: Option<u128>) -> Result<(), Error> {
+        let mut write = self.write().await?;
+        write.needs_every_log()?;
+        needs_no_refund(&mut write.db, id).await?;
+        write.raise(&mark_of(id), figure.unwrap_or(0)).await?;
+        write.commit().await
+    }
+
+    /// The figure at which the record with `id` was last dismissed, or zero.
+    pub async fn dismissal(&self, id: &str) -> Result<u128, Error> {
+        self.mark(&mark_of(id)).await
+    }
+
+    /// That of the invoice of `payment`, or else its own.
+    pub async fn dismissal_of(&self, payment: &Payment) -> Result<u128, Error> {
+        self.dismissal(&keeper_of(payment)).await
     }
 
     pub async fn is_dismissed(&self, id: &str, figure: u128) -> Result<bool, Error> {
-        Ok(self.mark(&mark_of(id)).await? >= figure.max(1))
+        Ok(self.dismissal(id).await? >= figure.max(1))
+    }
+
+    /// Whether `payment` had come when the shop chose to keep what there was.
+    pub async fn is_kept(&self, payment: &Payment) -> Result<bool, Error> {
+        let figure = self.dismissal_of(payment).await?;
+        let Some(invoice) = payment.invoice.filter(|_| figure > 0) else {
+            return Ok(figure > 0);
+        };
+        let values = [invoice.to_string().into(), payment.number.into()];
+        let so_far = self.sum::<Payment>("WHERE invoice = $1 AND number <= $2", &values);
+        Ok(so_far.await? <= figure)
     }
 
     async fn concern_if(
@@ -44,8 +92,8 @@ impl Books {
     /// It is underpaid, or holds money that is not the shop's.
     pub async fn invoice_concern(&self, invoice: &Invoice) -> Result<Option<Concern>, Error> {
         let is_under_way = invoice.status == Status::Open || invoice.refunding > 0;
-        let is_odd =
-            (is_under_way && invoice.open_exception().is_some()) || self.owed(invoice).await? > 0;
+        let is_odd = (is_under_way && invoice.open_exception().is_some())
+            || self.odd_money(invoice).await?.owed > 0;
         self.concern_if(is_odd, invoice.id.to_string(), invoice.received)
             .await
     }

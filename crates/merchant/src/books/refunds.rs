@@ -67,7 +67,9 @@ impl Books {
 
         let forgotten =
             forgotten_refunds(&mut write.inner.db, self.config.account, &payment).await?;
-        let has_changed = |basis| basis != refund_basis(&payment, invoices.first(), &forgotten);
+        let dismissal = write.inner.dismissal_of(&payment).await?;
+        let has_changed =
+            |basis| basis != refund_basis(&payment, invoices.first(), &forgotten, dismissal);
         if known.is_none() && basis.is_some_and(has_changed) {
             return Err(Error::Outdated);
         }

@@ -21,13 +21,17 @@ use utoipa::IntoParams;
 /// The most words in a search. Each is a pass over every text.
 const MAX_WORDS: usize = 16;
 
+/// The shortest word that is looked for inside ids, which is as much as the dashboard shows of one. Any id has a `7`.
+pub const ID_START: usize = 10;
+
 /// Which records to list. All conditions must hold.
 #[derive(Clone, Default, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Filter {
     /// An id or an address. If it names no record, words in any case from a description, an order, a customer's name or
-    /// metadata. A search for words reads records until the page is full, so in a large table prefer the exact filters.
+    /// metadata. Payments and refunds are found only by their whole order.
+    /// A search for words reads records until the page is full, so in a large table prefer the exact filters.
     pub q: Option<String>,
     /// Invoices and payouts with this status.
     pub status: Option<String>,
@@ -35,6 +39,10 @@ pub struct Filter {
     pub kind: Option<String>,
     /// Invoices, payments and refunds of this order.
     pub order_id: Option<String>,
+    /// The same, in any case, which no index serves.
+    #[serde(skip)]
+    #[param(ignore)]
+    pub order_in_any_case: Option<String>,
     /// Payments, payouts and deposit links of this customer.
     pub customer: Option<String>,
     /// Payments and refunds of this invoice.
@@ -76,11 +84,13 @@ pub trait Listed: Record {
     const BY_ID: &[&str];
     /// The columns that words are looked for in.
     const TEXTS: &[&str];
+    /// The random ones, in which only a long word is.
+    const IDS: &[&str] = &["id"];
     /// The condition under which it may need a person's attention, and the column that a dismissal notes.
     const ATTENTION: &str = "false";
     const FIGURE: &str = "amount";
-    /// The condition under which it is of the order `{}`.
-    const OF_ORDER: &str = "invoice IN (SELECT id FROM invoices WHERE order_id = {})";
+    /// The condition under which its order meets the comparison `{}`.
+    const OF_ORDER: &str = "invoice IN (SELECT id FROM invoices WHERE order_id {})";
 
     /// Whether it does need attention.
     fn concern(
@@ -104,13 +114,13 @@ impl Listed for Invoice {
         OR EXISTS (SELECT 1 FROM payouts JOIN payments ON payments.invoice = payouts.invoice \
         WHERE payouts.invoice = invoices.id AND payouts.created_at < payments.made_at))";
     const FIGURE: &str = "received";
-    const OF_ORDER: &str = "order_id = {}";
+    const OF_ORDER: &str = "order_id {}";
     const BY_ID: &[&str] = &[
         "id IN {}",
         "order_id IN {}",
         "id = (SELECT invoice FROM payments WHERE id IN {})",
     ];
-    const TEXTS: &[&str] = &["id", "description", "order_id", "metadata"];
+    const TEXTS: &[&str] = &["description", "order_id", "metadata"];
 
     async fn concern(&self, books: &Books) -> Result<Option<Concern>, Error> {
         books.invoice_concern(self).await
@@ -139,12 +149,8 @@ impl Listed for Payment {
         "customer IN {}",
         "(invoice IS NULL AND reference IN {})",
     ];
-    const TEXTS: &[&str] = &[
-        "id",
-        "customer",
-        "reference",
-        "(SELECT order_id FROM invoices WHERE invoices.id = payments.invoice)",
-    ];
+    const TEXTS: &[&str] = &["customer"];
+    const IDS: &[&str] = &["id", "reference"];
 
     async fn concern(&self, books: &Books) -> Result<Option<Concern>, Error> {
         books.payment_concern(self).await
@@ -162,13 +168,8 @@ impl Listed for Payout {
         "payment IN {}",
         "customer IN {}",
     ];
-    const TEXTS: &[&str] = &[
-        "id",
-        "recipient",
-        "customer",
-        "metadata",
-        "(SELECT order_id FROM invoices WHERE invoices.id = payouts.invoice)",
-    ];
+    const TEXTS: &[&str] = &["customer", "metadata"];
+    const IDS: &[&str] = &["id", "recipient"];
 
     async fn concern(&self, books: &Books) -> Result<Option<Concern>, Error> {
         books.payout_concern(self).await
@@ -182,7 +183,7 @@ impl Listed for Payout {
 impl Listed for DepositLink {
     const FILTERS: &[&str] = &["customer"];
     const BY_ID: &[&str] = &["id IN {}", "customer IN {}"];
-    const TEXTS: &[&str] = &["id", "customer", "metadata"];
+    const TEXTS: &[&str] = &["customer", "metadata"];
 }
 
 /// Refuses a `name` that `T` does not have, since an empty list would pass for an answer.
@@ -262,7 +263,7 @@ impl Conditions {
                 check(column)?;
                 let value = self.bind(value.as_str());
                 self.terms.push(match column {
-                    "order_id" => R::OF_ORDER.replace("{}", &value),
+                    "order_id" => R::OF_ORDER.replace("{}", &format!("= {value}")),
                     _ => format!("{column} = {value}"),
                 });
             }
@@ -323,9 +324,20 @@ impl Conditions {
         self.terms.push(format!("({})", ways.join(" OR ")));
     }
 
-    /// Picks the records that have each of `words` in some text.
-    fn words<R: Listed>(&mut self, words: &str, matcher: Matcher) -> Result<(), Error> {
-        let words = Vec::from_iter(words.split_whitespace());
+    /// The condition that a record's order is `order`, in any case.
+    fn of_order<R: Listed>(&mut self, order: &str, matcher: Matcher) -> String {
+        let pattern = self.bind(matcher.whole(order));
+        R::OF_ORDER.replace("{}", &format!("{} {pattern}", matcher.operator()))
+    }
+
+    /// Picks the records that have each word of `text` in some text. Money does not name its order in an answer, so a part
+    /// of an order must not find it.
+    fn words<R: Listed>(&mut self, text: &str, matcher: Matcher) -> Result<(), Error> {
+        let words = Vec::from_iter(text.split_whitespace());
+        if words.is_empty() {
+            return Ok(());
+        }
+        let mut terms = Vec::new();
         if words.len() > MAX_WORDS {
             return Err(Error::Invalid(format!(
                 "A search has at most {MAX_WORDS} words."
@@ -344,9 +356,15 @@ impl Conditions {
                     self.bind(matcher.pattern(&stored))
                 )
             };
-            let ways = Vec::from_iter(R::TEXTS.iter().map(contains));
-            self.terms.push(format!("({})", ways.join(" OR ")));
+            let ids = R::IDS.iter().filter(|_| word.len() >= ID_START);
+            let ways = Vec::from_iter(R::TEXTS.iter().chain(ids).map(contains));
+            terms.push(format!("({})", ways.join(" OR ")));
         }
+        let mut ways = vec![terms.join(" AND ")];
+        if R::FILTERS.contains(&"invoice") {
+            ways.push(self.of_order::<R>(text, matcher));
+        }
+        self.terms.push(format!("({})", ways.join(" OR ")));
         Ok(())
     }
 }
@@ -368,11 +386,14 @@ impl Books {
                 return Ok(());
             }
         }
-        let matcher = match self.config.is_postgres() {
+        conditions.words::<R>(text, self.matcher())
+    }
+
+    fn matcher(&self) -> Matcher {
+        match self.config.is_postgres() {
             true => Matcher::Regex,
             false => Matcher::Glob,
-        };
-        conditions.words::<R>(text, matcher)
+        }
     }
 
     /// One page of the records that `filter` picks.
@@ -415,6 +436,10 @@ impl Books {
                 let own = conditions.bind(own.to_string());
                 conditions.terms.push(format!("sender <> {own}"));
             }
+        }
+        if let Some(order) = &filter.order_in_any_case {
+            let term = conditions.of_order::<R>(order, self.matcher());
+            conditions.terms.push(term);
         }
         if let Some(text) = &filter.q {
             self.search::<R>(text.trim(), &mut conditions).await?;

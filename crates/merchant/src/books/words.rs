@@ -18,11 +18,24 @@ impl Matcher {
 
     /// The pattern for any text that contains `word`.
     pub fn pattern(self, word: &str) -> String {
-        let letters: String = word.chars().map(|letter| self.letter(letter)).collect();
+        let letters = self.letters(word);
         match self {
             Self::Glob => format!("*{letters}*"),
             Self::Regex => letters,
         }
+    }
+
+    /// The pattern for `text` and nothing more.
+    pub fn whole(self, text: &str) -> String {
+        let letters = self.letters(text);
+        match self {
+            Self::Glob => letters,
+            Self::Regex => format!("^{letters}$"),
+        }
+    }
+
+    fn letters(self, text: &str) -> String {
+        text.chars().map(|letter| self.letter(letter)).collect()
     }
 
     fn letter(self, letter: char) -> String {

@@ -2,7 +2,7 @@
 //! scripts and there is one place that decides what a payer is told.
 
 use super::Service;
-use crate::{Error, Invoice, Merchant, Status, now};
+use crate::{Error, Invoice, Merchant, Status, now, owed::OddMoney};
 use askama::Template;
 use axum::{
     extract::{Path, State},
@@ -39,8 +39,7 @@ struct Card<'a> {
     state: &'static str,
     left_ms: u64,
     owed: u128,
-    /// Whether the shop has chosen to keep that.
-    is_kept: bool,
+    kept: u128,
     link: String,
 }
 
@@ -53,12 +52,8 @@ struct Qr {
 
 impl<'a> Card<'a> {
     async fn new(merchant: &'a Merchant, invoice: Invoice) -> Result<Self, Error> {
-        let owed = merchant
-            .for_the_public(merchant.books.owed(&invoice))
-            .await?;
-        let id = invoice.id.to_string();
-        let dismissal = merchant.books.is_dismissed(&id, invoice.received);
-        let is_kept = owed > 0 && merchant.for_the_public(dismissal).await?;
+        let odd_money = merchant.books.odd_money(&invoice);
+        let OddMoney { owed, kept } = merchant.for_the_public(odd_money).await?;
         let left_ms = invoice.expires_at.saturating_sub(now());
         let state = match invoice.status {
             Status::Open if invoice.hold.is_some() => "held",
@@ -74,7 +69,7 @@ impl<'a> Card<'a> {
             state,
             left_ms,
             owed,
-            is_kept,
+            kept,
             link,
         })
     }

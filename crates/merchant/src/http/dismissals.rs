@@ -9,7 +9,7 @@ use axum::{
 
 /// Keep an invoice's late or odd money
 ///
-/// It leaves the list for attention, until more comes. Scope: `refunds`.
+/// It leaves the list for attention, until more comes. While a refund of it is pending, the answer is `refund_pending`. Scope: `refunds`.
 #[utoipa::path(
     post, path = "/invoices/{id}/dismiss", tag = "Invoices", params(("id" = String, Path)),
     responses((status = 200, description = "The invoice", body = Invoice)),
@@ -24,7 +24,7 @@ pub async fn dismiss_invoice(
 
 /// Keep an unmatched payment
 ///
-/// It leaves the list for attention. Scope: `refunds`.
+/// It leaves the list for attention. While a refund of it is pending, the answer is `refund_pending`. Scope: `refunds`.
 #[utoipa::path(
     post, path = "/payments/{id}/dismiss", tag = "Payments", params(("id" = String, Path)),
     responses((status = 200, description = "The payment", body = Payment)),

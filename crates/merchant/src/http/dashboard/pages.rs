@@ -2,6 +2,7 @@
 
 use super::{
     HOME, Verb,
+    days::day_before,
     view::{
         Action, Cell, Notice, Page, Row, SECTIONS, Search, Table, invoice_badge, invoice_name,
         payout_badge,
@@ -15,14 +16,14 @@ use crate::{
     http::{health::troubles, payouts::TreasuryView},
     now,
     orders::scope_of,
-    owed::{left_to_refund, refund_basis},
+    owed::{OddMoney, left_to_refund, refund_basis},
     records::{DepositLink, Metadata, Payment},
 };
 use jiff::tz::Offset;
 use lantern_client::format_amount;
+use lantern_protocol::Reference;
 use reqwest::Url;
-
-const KEPT: &str = "The shop has chosen to keep it";
+use serde_json::Value;
 
 const ROWS_IN_A_LIST: usize = 50;
 const ROWS_IN_THE_OVERVIEW: usize = 5;
@@ -60,6 +61,11 @@ impl Facts {
         self.with(name, (units > 0).then(|| Cell::money(merchant, units)))
     }
 
+    fn with_kept(self, merchant: &Merchant, units: u128) -> Self {
+        let words = format!("The shop has chosen to keep {}", merchant.money(units));
+        self.with("Odd money", (units > 0).then(|| Cell::text(words)))
+    }
+
     fn with_metadata(self, metadata: &Metadata) -> Self {
         let entries = metadata.0.iter();
         entries.fold(self, |facts, (name, text)| {
@@ -73,9 +79,9 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
     // First, so that it names no later halt than the page shows.
     let basis = books.halt_basis().await?;
     let treasury = TreasuryView::of(merchant).await?;
-    let account = merchant.config.account.to_string();
-    let own: Vec<Payment> = books.select("WHERE sender = $1", &[account.into()]).await?;
-    let own: u128 = own.iter().map(|it| u128::from(it.amount)).sum();
+    let own = books
+        .sum::<Payment>("WHERE sender IN ($1, $2)", &own_accounts(merchant))
+        .await?;
     let received = books.totals().await?.received.saturating_sub(own);
 
     let troubles = troubles(merchant).await?.into_iter();
@@ -174,22 +180,23 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
     })
 }
 
-/// What others have paid since midnight in UTC, before any refunds.
-async fn taken_today(merchant: &Merchant) -> Result<u128, Error> {
-    const DAY_MS: u64 = 86_400_000;
-    let midnight = now() / DAY_MS * DAY_MS;
+/// The shop's account and its cold one, whose payments are no takings.
+fn own_accounts(merchant: &Merchant) -> [Value; 2] {
     let own = merchant.config.account;
     let cold = merchant
         .config
         .cold
         .as_ref()
         .map_or(own, |cold| cold.account);
-    let values = [
-        midnight.into(),
-        (midnight + DAY_MS).into(),
-        own.to_string().into(),
-        cold.to_string().into(),
-    ];
+    [own, cold].map(|account| account.to_string().into())
+}
+
+/// What others have paid since midnight in UTC, before any refunds.
+async fn taken_today(merchant: &Merchant) -> Result<u128, Error> {
+    const DAY_MS: u64 = 86_400_000;
+    let midnight = now() / DAY_MS * DAY_MS;
+    let [own, cold] = own_accounts(merchant);
+    let values = [midnight.into(), (midnight + DAY_MS).into(), own, cold];
     let clause = "WHERE made_at >= $1 AND made_at < $2 AND sender NOT IN ($3, $4)";
     merchant.books.sum::<Payment>(clause, &values).await
 }
@@ -216,7 +223,8 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
                 "Awaiting approval",
                 merchant,
                 &books.list::<Payout>(&awaiting).await?,
-            ),
+            )
+            .await?,
             "payouts?status=awaiting_approval",
         ),
         with_all(
@@ -224,7 +232,8 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
                 "Underpaid, overpaid or late",
                 merchant,
                 &books.list::<Invoice>(&attention).await?,
-            ),
+            )
+            .await?,
             "invoices?attention=true",
         ),
         with_all(
@@ -232,7 +241,8 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
                 "Unmatched payments",
                 merchant,
                 &books.list::<Payment>(&attention).await?,
-            ),
+            )
+            .await?,
             "payments?attention=true",
         ),
         with_all(
@@ -240,7 +250,8 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
                 "Latest invoices",
                 merchant,
                 &books.list::<Invoice>(&latest).await?,
-            ),
+            )
+            .await?,
             "invoices",
         ),
         with_all(
@@ -248,7 +259,8 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
                 "Latest payments",
                 merchant,
                 &books.list::<Payment>(&latest).await?,
-            ),
+            )
+            .await?,
             "payments",
         ),
         with_all(
@@ -256,7 +268,8 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
                 "Latest payouts",
                 merchant,
                 &books.list::<Payout>(&latest).await?,
-            ),
+            )
+            .await?,
             "payouts",
         ),
     ];
@@ -279,6 +292,8 @@ pub async fn list(
         q: asked.q,
         after: asked.after,
         customer: asked.customer,
+        invoice: asked.invoice,
+        payment: asked.payment,
         from: asked.from,
         until: asked.until,
         attention: asked.attention,
@@ -321,9 +336,12 @@ pub async fn list(
 
     Ok(Page {
         section: Some(section),
-        title: filter
-            .customer
-            .map_or(title.into(), |customer| format!("{title} of {customer}")),
+        title: match (filter.customer, filter.invoice, filter.payment) {
+            (Some(customer), ..) => format!("{title} of {customer}"),
+            (_, Some(_), _) => format!("{title} of one invoice"),
+            (.., Some(_)) => format!("{title} of one payment"),
+            _ => title.into(),
+        },
         search: Some(Search {
             words: filter.q.unwrap_or_default(),
             hint,
@@ -337,7 +355,11 @@ pub async fn list(
             period: (section == "payments").then(|| {
                 (
                     filter.from.unwrap_or_default(),
-                    filter.until.unwrap_or_default(),
+                    filter
+                        .until
+                        .as_deref()
+                        .and_then(day_before)
+                        .unwrap_or_default(),
                 )
             }),
         }),
@@ -372,7 +394,7 @@ async fn order_first<R: Listed + Row>(
     filter: &Filter,
     mut records: Vec<R>,
 ) -> Result<Table, Error> {
-    let table = table_of(merchant, filter, &records);
+    let table = table_of(merchant, filter, &records).await?;
     let order = filter
         .q
         .as_deref()
@@ -382,7 +404,8 @@ async fn order_first<R: Listed + Row>(
         return Ok(table);
     };
     let exact = Filter {
-        order_id: Some(order.into()),
+        order_in_any_case: Some(order.into()),
+        q: None,
         after: None,
         ..filter.clone()
     };
@@ -393,15 +416,21 @@ async fn order_first<R: Listed + Row>(
     }
     Ok(Table {
         more: table.more,
-        ..Table::of("", merchant, &records)
+        ..Table::of("", merchant, &records).await?
     })
 }
 
-fn table_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter, records: &[R]) -> Table {
+async fn table_of<R: Listed + Row>(
+    merchant: &Merchant,
+    filter: &Filter,
+    records: &[R],
+) -> Result<Table, Error> {
     let older = records.get(ROWS_IN_A_LIST - 1).map(|last| {
         let mut url = Url::parse("http://any").expect("this is a URL");
         let texts = [
             ("customer", &filter.customer),
+            ("invoice", &filter.invoice),
+            ("payment", &filter.payment),
             ("from", &filter.from),
             ("until", &filter.until),
         ];
@@ -420,55 +449,82 @@ fn table_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter, records: &[R]
             .append_pair("after", &last.cursor());
         ("Older", format!("?{}", url.query().unwrap_or_default()))
     });
-    Table {
+    Ok(Table {
         more: older,
-        ..Table::of("", merchant, records)
-    }
+        ..Table::of("", merchant, records).await?
+    })
 }
 
-/// What is left to return of `invoice`, if it was overpaid.
-async fn excess(
-    merchant: &Merchant,
-    invoice: Option<&Invoice>,
-    forgotten: &[Payout],
-) -> Result<Option<u128>, Error> {
-    match invoice.filter(|invoice| invoice.exception == Some(Exception::Excess)) {
-        Some(overpaid) => merchant.books.surplus(overpaid, forgotten).await.map(Some),
-        None => Ok(None),
-    }
+/// What the refund forms on a page are drawn from.
+struct Refundable<'a> {
+    invoice: Option<&'a Invoice>,
+    forgotten: Vec<Payout>,
+    dismissal: u128,
+    odd_money: OddMoney,
 }
 
-/// The form that refunds `payment`, if anything is left of it, and `caller` may. Where its `invoice` was overpaid, it
-/// starts with no more than the `excess`, so that the price is never given away unless someone types it.
-fn refund_form(
-    merchant: &Merchant,
-    caller: &Caller,
-    payment: &Payment,
-    invoice: Option<&Invoice>,
-    forgotten: &[Payout],
-    excess: Option<u128>,
-    label: &str,
-) -> Option<Action> {
-    let left = left_to_refund(payment, forgotten);
-    let offered = excess.unwrap_or(u128::MAX).min(left.into());
-    let decimals = merchant.client.network().genesis().decimals;
-    let explanation = format!(
-        "Up to {} can go back to {}. It cannot be undone.",
-        merchant.money(left.into()),
-        payment.sender
-    );
-    let form = Action {
-        amount: Some(if offered > 0 {
-            format_amount(offered, decimals)
+impl<'a> Refundable<'a> {
+    /// `any` is one of the payments of `invoice`, if it has one.
+    async fn read(
+        merchant: &Merchant,
+        any: &Payment,
+        invoice: Option<&'a Invoice>,
+    ) -> Result<Self, Error> {
+        let books = &merchant.books;
+        // First, so that a form never names a later dismissal than its amount allows for.
+        let dismissal = books.dismissal_of(any).await?;
+        let forgotten = books.forgotten_refunds(any).await?;
+        let odd_money = match invoice {
+            Some(invoice) => books.odd_money_after(invoice, &forgotten).await?,
+            None => OddMoney::default(),
+        };
+        Ok(Self {
+            invoice,
+            forgotten,
+            dismissal,
+            odd_money,
+        })
+    }
+
+    /// The form that refunds `payment`, if anything is left of it, and `caller` may. It starts with no more than an overpaid
+    /// invoice's excess, and with nothing that was kept, so that neither is given away unless someone types it.
+    async fn form(
+        &self,
+        merchant: &Merchant,
+        caller: &Caller,
+        payment: &Payment,
+        label: &str,
+    ) -> Result<Option<Action>, Error> {
+        let left = left_to_refund(payment, &self.forgotten);
+        let offered = if merchant.books.is_kept(payment).await? {
+            0
+        } else if self
+            .invoice
+            .is_some_and(|it| it.exception == Some(Exception::Excess))
+        {
+            self.odd_money.owed.min(left.into())
         } else {
-            String::new()
-        }),
-        basis: refund_basis(payment, invoice, forgotten),
-        ..Action::new(Verb::Refund, &payment.id, label, explanation)
-    };
-    let is_closed = invoice.is_none_or(|it| it.status != Status::Open);
-    (left > 0 && is_closed && caller.has(Scope::Refunds) && merchant.wallet.is_some())
-        .then_some(form)
+            left.into()
+        };
+        let decimals = merchant.client.network().genesis().decimals;
+        let explanation = format!(
+            "Up to {} can go back to {}. It cannot be undone.",
+            merchant.money(left.into()),
+            payment.sender
+        );
+        let form = Action {
+            amount: Some(if offered > 0 {
+                format_amount(offered, decimals)
+            } else {
+                String::new()
+            }),
+            basis: refund_basis(payment, self.invoice, &self.forgotten, self.dismissal),
+            ..Action::new(Verb::Refund, &payment.id, label, explanation)
+        };
+        let is_closed = self.invoice.is_none_or(|it| it.status != Status::Open);
+        let may = caller.has(Scope::Refunds) && merchant.wallet.is_some();
+        Ok((left > 0 && is_closed && may).then_some(form))
+    }
 }
 
 /// The button that dismisses `concern`, if there is one, and `caller` may.
@@ -502,12 +558,8 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
     let refunds = merchant.books.list::<Payout>(&its_own).await?;
 
     let mut actions = Vec::new();
-    if invoice.status != Status::Open {
-        let forgotten = match payments.first() {
-            Some(any) => merchant.books.forgotten_refunds(any).await?,
-            None => Vec::new(),
-        };
-        let excess = excess(merchant, Some(&invoice), &forgotten).await?;
+    if let Some(any) = payments.first().filter(|_| invoice.status != Status::Open) {
+        let refundable = Refundable::read(merchant, any, Some(&invoice)).await?;
         for (index, payment) in payments.iter().enumerate() {
             let label = match payments.len() {
                 1 => "Refund".into(),
@@ -517,17 +569,9 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
                     index + 1
                 ),
             };
-            actions.extend(refund_form(
-                merchant,
-                caller,
-                payment,
-                Some(&invoice),
-                &forgotten,
-                excess,
-                &label,
-            ));
+            actions.extend(refundable.form(merchant, caller, payment, &label).await?);
         }
-    } else if caller.has(Scope::Invoices) {
+    } else if invoice.status == Status::Open && caller.has(Scope::Invoices) {
         let explanation =
             "It expires now. Money that comes later is recorded, and can be refunded.";
         actions.push(Action::new(
@@ -538,25 +582,26 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         ));
     }
 
+    let concern = invoice.concern(&merchant.books).await?;
     actions.extend(dismissal(
         caller,
         Verb::KeepInvoice,
-        invoice.concern(&merchant.books).await?,
+        concern.filter(|_| invoice.refunding == 0),
     ));
+    let odd_money = merchant.books.odd_money(&invoice).await?;
+    // While it is open, all that it has received may yet be odd.
+    let kept = match invoice.status {
+        Status::Open => merchant.books.dismissal(id).await?,
+        _ => odd_money.kept,
+    };
     let facts = Facts::default()
         .with("For", Cell::text(invoice_name(&invoice)))
         .with("Order", invoice.order_id.as_ref().map(Cell::text))
         .with_sum("Received", merchant, invoice.received)
         .with_sum("Refund pending", merchant, invoice.refunding)
         .with_sum("Refunded", merchant, invoice.refunded)
-        .with(
-            "Odd money",
-            merchant
-                .books
-                .is_dismissed(&invoice.id.to_string(), invoice.received)
-                .await?
-                .then(|| Cell::text(KEPT)),
-        )
+        .with_sum("Owed to its payers", merchant, odd_money.owed)
+        .with_kept(merchant, kept)
         .with("Opened", Cell::time(invoice.created_at))
         .with("Deadline", Cell::time(invoice.expires_at))
         .with("Paid", invoice.paid_at.map(Cell::time))
@@ -567,8 +612,16 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         )
         .with_metadata(&invoice.metadata);
     let mut tables = vec![
-        Table::of("Payments", merchant, &payments),
-        Table::of("Refunds", merchant, &refunds),
+        continued_in(
+            "payments",
+            "Payments",
+            table_of(merchant, &its_own, &payments).await?,
+        ),
+        continued_in(
+            "refunds",
+            "Refunds",
+            table_of(merchant, &its_own, &refunds).await?,
+        ),
     ];
     tables.retain(|table| !table.rows.is_empty());
 
@@ -576,7 +629,7 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         section: Some("invoices"),
         eyebrow: "Invoice",
         title: merchant.money(invoice.amount.into()),
-        badges: vec![invoice_badge(&invoice)],
+        badges: vec![invoice_badge(&invoice, odd_money)],
         actions,
         facts: facts.0,
         tables,
@@ -597,14 +650,23 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         .find::<Invoice>(payment.invoice.as_slice())
         .await?
         .pop();
-    let forgotten = merchant.books.forgotten_refunds(&payment).await?;
-    let excess = excess(merchant, invoice.as_ref(), &forgotten).await?;
+    let refundable = Refundable::read(merchant, &payment, invoice.as_ref()).await?;
+    let refund = refundable
+        .form(merchant, caller, &payment, "Refund")
+        .await?;
+    let is_kept = invoice.is_none() && refundable.dismissal > 0;
+    let kept = if is_kept {
+        left_to_refund(&payment, &refundable.forgotten)
+    } else {
+        0
+    };
     let link = merchant
         .books
         .find::<DepositLink>(&[payment.reference])
         .await?
         .pop();
     let concern = payment.concern(&merchant.books).await?;
+    let concern = concern.filter(|_| payment.refunding == 0);
     let customer = payment.customer.as_ref().map(Cell::text);
     let facts = Facts::default()
         .with("From", Cell::code(payment.sender))
@@ -621,40 +683,36 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
                 .invoice
                 .map(|id| Cell::code(id).link("invoices", id)),
         )
+        .with(
+            "Order",
+            invoice
+                .as_ref()
+                .and_then(|it| it.order_id.as_ref())
+                .map(Cell::text),
+        )
         .with_sum("Refund pending", merchant, payment.refunding)
         .with_sum("Refunded", merchant, payment.refunded)
-        .with(
-            "Odd money",
-            merchant
-                .books
-                .is_dismissed(&payment.id, payment.amount.into())
-                .await?
-                .then(|| Cell::text(KEPT)),
-        )
+        .with_kept(merchant, kept.into())
         .with("Made", Cell::time(payment.made_at))
         .with("Recorded", Cell::time(payment.created_at))
         .with("Reference", Cell::code(payment.reference))
         .with("Id", Cell::code(&payment.id));
-    let refunds = (!refunds.is_empty()).then(|| Table::of("Refunds", merchant, &refunds));
+    let refunds = continued_in(
+        "refunds",
+        "Refunds",
+        table_of(merchant, &its_own, &refunds).await?,
+    );
 
     Ok(Page {
         section: Some("payments"),
         eyebrow: "Payment",
         title: merchant.money(payment.amount.into()),
-        actions: refund_form(
-            merchant,
-            caller,
-            &payment,
-            invoice.as_ref(),
-            &forgotten,
-            excess,
-            "Refund",
-        )
-        .into_iter()
-        .chain(dismissal(caller, Verb::KeepPayment, concern))
-        .collect(),
+        actions: refund
+            .into_iter()
+            .chain(dismissal(caller, Verb::KeepPayment, concern))
+            .collect(),
         facts: facts.0,
-        tables: refunds.into_iter().collect(),
+        tables: Vec::from_iter((!refunds.rows.is_empty()).then_some(refunds)),
         ..Page::default()
     })
 }
@@ -672,6 +730,12 @@ pub fn payout_basis(payout: &Payout, twin: Option<&Payout>) -> String {
         "{:?}-{written_off}-{resolved}-{approved}-{twin}",
         payout.status
     )
+}
+
+/// The twin that such a `basis` names, if it names one.
+pub fn twin_in(basis: &str) -> Option<Reference> {
+    let twin = basis.rsplit('-').next()?.parse().ok()?;
+    (twin != Reference::default()).then_some(twin)
 }
 
 /// What `caller` can do about `payout`. `twin` is a discovered payout that may have paid it.
@@ -751,6 +815,10 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         Verb::AcceptHold,
         payout.concern(&merchant.books).await?,
     ));
+    let cancellation = match payout.status {
+        PayoutStatus::Cancelled => merchant.books.cancellation_of(payout.id).await?,
+        _ => None,
+    };
     let facts = Facts::default()
         .with("To", Cell::code(payout.recipient))
         .with("Customer", payout.customer.as_ref().map(Cell::text))
@@ -772,6 +840,11 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         .with("Asked for", Cell::time(payout.created_at))
         .with("By the key", payout.requested_by.as_ref().map(Cell::text))
         .with("Approved by", payout.approved_by.as_ref().map(Cell::text))
+        .with(
+            "Cancelled",
+            cancellation.as_ref().map(|(_, time)| Cell::time(*time)),
+        )
+        .with("Cancelled by", cancellation.map(|(key, _)| Cell::text(key)))
         .with("Confirmed", payout.confirmed_at.map(Cell::time))
         .with("Slot written off", payout.written_off_at.map(Cell::time))
         .with(
@@ -833,9 +906,13 @@ pub async fn deposit_link(merchant: &Merchant, id: &str) -> Result<Page, Error> 
             continued_in(
                 "payments",
                 "Deposits",
-                table_of(merchant, &theirs, &deposits),
+                table_of(merchant, &theirs, &deposits).await?,
             ),
-            continued_in("payouts", "Payouts", table_of(merchant, &theirs, &payouts)),
+            continued_in(
+                "payouts",
+                "Payouts",
+                table_of(merchant, &theirs, &payouts).await?,
+            ),
         ],
         ..Page::default()
     })

@@ -3,7 +3,7 @@
 //! A session holds at every instance. It ends when its key is revoked, its time is up, or the books note that it has
 //! logged out. Every form carries a token that is derived from the cookie, so another site cannot submit one.
 
-use super::HOME;
+use super::{ACT, HOME};
 use crate::{Config, Error, Merchant, Scope, caller::Caller, http::Service, now};
 use askama::Template;
 use axum::{
@@ -57,8 +57,10 @@ impl Session {
     }
 
     pub fn check(&self, token: &str) -> Result<(), Error> {
-        let refusal =
-            Error::Forbidden("This form is from another session. Open the page again.".into());
+        let refusal = Error::Forbidden(
+            "Nothing was done, since this form is from another session. Open the page again."
+                .into(),
+        );
         is_same(token, &self.token).then_some(()).ok_or(refusal)
     }
 }
@@ -80,6 +82,15 @@ impl FromRequestParts<Arc<Merchant>> for Session {
             if !has_ended.map_err(IntoResponse::into_response)? {
                 return Ok(session);
             }
+        }
+        if parts.uri.path() == ACT {
+            let refusal =
+                "Nothing was done, since your session had ended. Log in, and do it again.";
+            return Err((
+                StatusCode::UNAUTHORIZED,
+                login_page(merchant, Some(refusal)),
+            )
+                .into_response());
         }
         Err(Redirect::to(LOGIN).into_response())
     }

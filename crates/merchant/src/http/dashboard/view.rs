@@ -2,12 +2,14 @@
 
 use super::{HOME, Verb, session::Session};
 use crate::{
-    Invoice, Merchant, Payout, PayoutStatus, Status,
+    Error, Invoice, Merchant, Payout, PayoutStatus, Status,
+    books::ID_START,
     http::statement::payment_kind,
+    owed::OddMoney,
     records::{DepositLink, Payment},
 };
 use askama::Template;
-use lantern_protocol::Millis;
+use lantern_protocol::{Millis, Reference};
 use serde::Serialize;
 use std::fmt::Display;
 
@@ -33,7 +35,7 @@ impl Frame<'_> {
     /// What a browser takes for an amount. It keeps the form open if that is mistyped.
     fn amount_pattern(&self) -> String {
         let decimals = self.merchant.client.network().genesis().decimals;
-        format!(r" *[0-9]*(\.[0-9]{{0,{decimals}}}0*)? *")
+        format!(r" *[0-9]*(\.[0-9]{{0,{decimals}}})? *")
     }
 }
 
@@ -41,6 +43,8 @@ impl Frame<'_> {
 pub struct Page {
     /// The path of the section that it belongs to.
     pub section: Option<&'static str>,
+    /// Its own path, if it shows one record. A form that is refused comes back to it.
+    pub path: String,
     /// What kind of record it shows, above the title.
     pub eyebrow: &'static str,
     pub title: String,
@@ -76,7 +80,7 @@ pub struct Search {
     pub statuses: &'static [&'static str],
     /// The box that picks what needs attention: its words, and whether it is ticked.
     pub attention: Option<(&'static str, bool)>,
-    /// The first day and the day after the last, for a list that has dates.
+    /// The first day and the last, for a list that has dates.
     pub period: Option<(String, String)>,
 }
 
@@ -93,6 +97,8 @@ pub struct Action {
     pub key: String,
     /// What the form was drawn from, if it could do harm once that has changed.
     pub basis: String,
+    /// Whether its form starts open, as after a refusal.
+    pub is_open: bool,
 }
 
 impl Action {
@@ -116,6 +122,7 @@ impl Action {
             },
             amount: None,
             basis: String::new(),
+            is_open: false,
             key: format!("dashboard-{:032x}", rand::random::<u128>()),
         }
     }
@@ -131,16 +138,25 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn of<R: Row>(title: &'static str, merchant: &Merchant, records: &[R]) -> Self {
-        Self {
+    pub async fn of<R: Row>(
+        title: &'static str,
+        merchant: &Merchant,
+        records: &[R],
+    ) -> Result<Self, Error> {
+        let ids = Vec::from_iter(records.iter().filter_map(R::invoice));
+        let invoices = merchant.books.find::<Invoice>(&ids).await?;
+        let mut rows = Vec::new();
+        for record in records {
+            let invoice = invoices.iter().find(|it| record.invoice() == Some(it.id));
+            let order = invoice.and_then(|it| it.order_id.as_deref());
+            rows.push(record.cells(merchant, order).await?);
+        }
+        Ok(Self {
             title,
             columns: R::COLUMNS,
-            rows: records
-                .iter()
-                .map(|record| record.cells(merchant))
-                .collect(),
+            rows,
             more: None,
-        }
+        })
     }
 }
 
@@ -174,7 +190,7 @@ impl Cell {
     /// An id or an address, with its middle left out.
     pub fn short(text: impl Display) -> Self {
         let text = text.to_string();
-        Self::code(format!("{}…{}", &text[..10], &text[text.len() - 6..]))
+        Self::code(format!("{}…{}", &text[..ID_START], &text[text.len() - 6..]))
     }
 
     pub fn money(merchant: &Merchant, units: impl Into<u128>) -> Self {
@@ -216,18 +232,41 @@ pub fn in_words(name: &str) -> String {
 }
 
 /// A record as a row. The first cell leads to its page, and the last is its amount.
-pub trait Row {
+pub trait Row: Sync {
     const COLUMNS: &[&str];
 
-    fn cells(&self, merchant: &Merchant) -> Vec<Cell>;
+    /// The invoice whose money it is.
+    fn invoice(&self) -> Option<Reference> {
+        None
+    }
+
+    /// `order` is that invoice's.
+    fn cells(
+        &self,
+        merchant: &Merchant,
+        order: Option<&str>,
+    ) -> impl Future<Output = Result<Vec<Cell>, Error>> + Send;
 
     /// What `after` must be for the page that follows it.
     fn cursor(&self) -> String;
 }
 
-pub fn invoice_badge(invoice: &Invoice) -> Cell {
+/// `kind` in words, and the order that it is for.
+fn kind_for(kind: &str, order: Option<&str>) -> Cell {
+    Cell::text(match order {
+        Some(order) => format!("{} · {order}", in_words(kind)),
+        None => in_words(kind),
+    })
+}
+
+pub fn invoice_badge(invoice: &Invoice, odd_money: OddMoney) -> Cell {
     let status = serde_json::json!(invoice.status);
-    match (invoice.status, invoice.open_exception(), invoice.hold) {
+    // The sums alone take one payer's refund for the next one's.
+    let exception = match odd_money == OddMoney::default() {
+        true => invoice.open_exception(),
+        false => invoice.exception,
+    };
+    match (invoice.status, exception, invoice.hold) {
         (_, _, Some(_)) => Cell::badge("held", "badge warn"),
         (_, Some(exception), _) => {
             let both = format!("{status}, {}", serde_json::json!(exception));
@@ -268,16 +307,16 @@ pub fn invoice_name(invoice: &Invoice) -> &str {
 impl Row for Invoice {
     const COLUMNS: &[&str] = &["For", "Order", "Opened", "Status", "Amount"];
 
-    fn cells(&self, merchant: &Merchant) -> Vec<Cell> {
-        vec![
+    async fn cells(&self, merchant: &Merchant, _: Option<&str>) -> Result<Vec<Cell>, Error> {
+        Ok(vec![
             Cell::text(invoice_name(self)).link("invoices", self.id),
             self.order_id
                 .as_ref()
                 .map_or_else(|| Cell::short(self.id), Cell::text),
             Cell::time(self.created_at),
-            invoice_badge(self),
+            invoice_badge(self, merchant.books.odd_money(self).await?),
             Cell::money(merchant, self.amount),
-        ]
+        ])
     }
 
     fn cursor(&self) -> String {
@@ -288,7 +327,11 @@ impl Row for Invoice {
 impl Row for Payment {
     const COLUMNS: &[&str] = &["Kind", "From", "Made", "Status", "Amount"];
 
-    fn cells(&self, merchant: &Merchant) -> Vec<Cell> {
+    fn invoice(&self) -> Option<Reference> {
+        self.invoice
+    }
+
+    async fn cells(&self, merchant: &Merchant, order: Option<&str>) -> Result<Vec<Cell>, Error> {
         let kind = match payment_kind(merchant, self) {
             "payment" if self.invoice.is_some() => "sale",
             kind => kind,
@@ -301,15 +344,15 @@ impl Row for Payment {
             _ if self.refunded > 0 => Cell::badge("partly_refunded", "badge good"),
             _ => Cell::badge("received", "badge good"),
         };
-        vec![
-            Cell::text(in_words(kind)).link("payments", &self.id),
+        Ok(vec![
+            kind_for(kind, order).link("payments", &self.id),
             self.customer
                 .as_ref()
                 .map_or_else(|| Cell::short(self.sender), Cell::text),
             Cell::time(self.made_at),
             status,
             Cell::money(merchant, self.amount),
-        ]
+        ])
     }
 
     fn cursor(&self) -> String {
@@ -320,16 +363,20 @@ impl Row for Payment {
 impl Row for Payout {
     const COLUMNS: &[&str] = &["Kind", "To", "Asked for", "Status", "Amount"];
 
-    fn cells(&self, merchant: &Merchant) -> Vec<Cell> {
-        vec![
-            Cell::text(in_words(self.kind.into())).link("payouts", self.id),
+    fn invoice(&self) -> Option<Reference> {
+        self.invoice
+    }
+
+    async fn cells(&self, merchant: &Merchant, order: Option<&str>) -> Result<Vec<Cell>, Error> {
+        Ok(vec![
+            kind_for(self.kind.into(), order).link("payouts", self.id),
             self.customer
                 .as_ref()
                 .map_or_else(|| Cell::short(self.recipient), Cell::text),
             Cell::time(self.created_at),
             payout_badge(self),
             Cell::money(merchant, self.amount),
-        ]
+        ])
     }
 
     fn cursor(&self) -> String {
@@ -340,19 +387,19 @@ impl Row for Payout {
 impl Row for DepositLink {
     const COLUMNS: &[&str] = &["Customer", "Reference", "Made", "Use", "Received"];
 
-    fn cells(&self, merchant: &Merchant) -> Vec<Cell> {
+    async fn cells(&self, merchant: &Merchant, _: Option<&str>) -> Result<Vec<Cell>, Error> {
         let usage = if self.received > 0 {
             Cell::badge("used", "badge good")
         } else {
             Cell::badge("unused", "badge")
         };
-        vec![
+        Ok(vec![
             Cell::text(&self.customer).link("deposit-links", self.id),
             Cell::short(self.id),
             Cell::time(self.created_at),
             usage,
             Cell::money(merchant, self.received),
-        ]
+        ])
     }
 
     fn cursor(&self) -> String {
