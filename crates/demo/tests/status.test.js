@@ -33,6 +33,19 @@ test("the status page", { timeout: 600_000 }, async (t) => {
   await page.getByRole("button", { name: "Look up" }).click();
   await page.getByText("Transfers sent").waitFor();
 
+  // Z3415: a thawed account's sequence is no count.
+  const bob = ["--wallet", "localnet/wallets/bob"];
+  const sentBy = async (address) => {
+    await page.getByLabel("Address").fill(address);
+    await page.getByRole("button", { name: "Look up" }).click();
+    return Number(await page.locator("dt:text('Transfers sent') + dd").innerText());
+  };
+  lantern("pay", address, "1", ...bob);
+  const { next } = lantern("balance", ...bob);
+  lantern("thaw", "--lost-device", ...bob);
+  lantern("pay", address, "1", ...bob);
+  assert.equal(await sentBy(lantern("address", ...bob).address), next + 1);
+
   const receipt = await (await fetch(`${gateway}/v1/accounts/${address}/receipts/0`)).text();
   await page.getByLabel("Receipt").fill(receipt.replace('"amount":"', '"amount":"1'));
   await page.getByRole("button", { name: "Check" }).click();

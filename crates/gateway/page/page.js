@@ -1,6 +1,7 @@
 // The status page. Operators choose their own names, so nothing from the network is ever parsed as HTML.
 
 const HISTORY = 120;
+const LANE_SIZE = 2 ** 40;
 const byId = (id) => document.getElementById(id);
 const number = (value) => value?.toLocaleString("en-US") ?? "–";
 
@@ -182,14 +183,31 @@ function facts(pairs) {
   return element("dl", {}, ...Object.entries(pairs).flatMap(fact));
 }
 
+/** A sequence counts within its lane, so a thawed account's transfers are added up lane by lane, without the openings. */
+async function transfersSent(account) {
+  const { lanes } = await ask(`v1/accounts/${account}/lanes`);
+  const highest = lanes.at(-1);
+  const count = (lane, next) => Math.max(0, next - lane * LANE_SIZE - Math.sign(lane));
+  let sent = count(highest.lane, highest.next);
+  for (let lane = 0; lane < highest.lane; lane++) {
+    const nonce = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+    const query = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify({ nonce, account, lane }) };
+    const { witnesses } = await ask("v1/reads/lane", query);
+    const nexts = witnesses.map(({ counters }) => counters.lane_next).sort((a, b) => a - b);
+    sent += count(lane, nexts[nexts.length >> 1]);
+  }
+  return sent;
+}
+
 async function look({ address }) {
-  const account = await ask(`v1/accounts/${encodeURIComponent(address.value.trim())}`);
+  const name = encodeURIComponent(address.value.trim());
+  const account = await ask(`v1/accounts/${name}`);
   const unverified = note("Unverified: a few validators' word. `lantern balance` asks a quorum.");
   if (!account.exists) return [verdict("", "This account has never been paid."), unverified];
   const frozen = `Its owner signed two transfers for sequence ${account.proof?.first.transfer.sequence}.`;
   const shown = facts({
     Balance: await amount(account.balance),
-    "Transfers sent": number(account.next),
+    "Transfers sent": await transfersSent(name).then(number, () => "Not known now"),
     Pending: number(account.pending.length),
   });
   return [shown, account.proof ? verdict("warn", `${frozen} It may be unable to send.`) : "", unverified];

@@ -4,25 +4,17 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { extname } from "node:path";
 import { test, type TestContext } from "node:test";
-import type { Page } from "playwright-core";
 import { routeFor } from "../explorer/src/search.ts";
 import { parseShortReceipt } from "../src/code.ts";
 import { signTransfer } from "../src/index.ts";
 import { firstOf, opening } from "../src/lane.ts";
-import { transferId, type Transfer } from "../src/transfer.ts";
+import { transferId } from "../src/transfer.ts";
+import { open, transfer } from "./support/explorer.ts";
 import { Ledger } from "./support/fake.ts";
-import { reference, serve } from "./support/harness.ts";
+import { serve } from "./support/harness.ts";
 import { launch, TYPES } from "./support/page.ts";
 import { look } from "./support/scene.ts";
 import { alice, carol, network } from "./support/vectors.ts";
-
-const transfer = {
-  sender: alice.address,
-  sequence: 0,
-  recipient: carol.address,
-  amount: "9900",
-  reference: reference(1),
-};
 
 /** The text of a page, from an indexer that has this `damage` or none. It lists one payment to Carol, and nothing else. */
 async function read(
@@ -35,34 +27,6 @@ async function read(
   const text = await page.locator("main").innerText();
   await page.context().browser()!.close();
   return text;
-}
-
-async function open(t: TestContext, route: string, damage: string | null, listed: Transfer[]): Promise<Page> {
-  const answer = ({ pathname, searchParams }: URL) => {
-    if (pathname === "/v1/network") return network.genesis;
-    if (pathname === "/v1/volume") return { buckets: [] };
-    if (pathname === "/v1/status")
-      return { transfers: 1, following: 4, complete: null, missing: 0, damage, incomplete: damage };
-    if (pathname.endsWith("/opening")) return { balance: "0" };
-    const isPaid = searchParams.get("account") === carol.address;
-    const transfers = isPaid
-      ? listed.map((transfer) => ({ id: transferId(transfer), transfer, issued: 0 }))
-      : [];
-    return { transfers, cursor: "0", more: false, incomplete: damage !== null };
-  };
-  const url = await serve(t, async (request, response) => {
-    const asked = new URL(request.url!, "http://indexer");
-    if (asked.pathname.startsWith("/v1/")) return response.end(JSON.stringify(answer(asked)));
-    const file = asked.pathname === "/" ? "/index.html" : asked.pathname;
-    const body = await readFile(new URL(`../../../crates/indexer/explorer${file}`, import.meta.url));
-    return response.setHeader("content-type", TYPES[extname(file)]!).end(body);
-  });
-
-  const browser = await launch(t);
-  const page = await browser.newPage();
-  await page.goto(`${url}/#/${route}`, { timeout: 90_000 });
-  await page.locator(".purse").waitFor({ timeout: 90_000 });
-  return page;
 }
 
 test("an account has a balance only if the indexer says that it lacks nothing", async (t) => {

@@ -4,7 +4,7 @@ import { parseAddress } from "../../src/address.ts";
 import type { Search } from "../../src/history.ts";
 import { baseOf, upkeepOf } from "../../src/lane.ts";
 import type { Transfer } from "../../src/transfer.ts";
-import { h, money, title } from "../../wallet/src/dom.ts";
+import { h, money, title, warning } from "../../wallet/src/dom.ts";
 import { figure, paymentList, type Row, type Site } from "./parts.ts";
 
 export async function accountPage(site: Site, name: string): Promise<HTMLElement> {
@@ -22,6 +22,15 @@ export async function accountPage(site: Site, name: string): Promise<HTMLElement
   const to = h("input", { type: "date", className: "optional" });
   const figures = h("div", { className: "figures" });
   const download = h("a", { download: `statement-${account.slice(0, 12)}.csv` }, "Download CSV");
+  const refusal = warning();
+  download.onclick = async (event) => {
+    event.preventDefault();
+    refusal.textContent = "";
+    const { href, download: name } = download;
+    const reason = await whyRefused(href);
+    if (reason) refusal.textContent = `No statement was saved. ${reason}`;
+    else h("a", { href, download: name }).click();
+  };
   const results = h("div");
 
   const draw = () => {
@@ -62,6 +71,7 @@ export async function accountPage(site: Site, name: string): Promise<HTMLElement
       "section",
       { className: "card" },
       h("div", { className: "heading" }, h("h2", {}, "Statement"), download),
+      refusal,
       h(
         "div",
         { className: "filters" },
@@ -72,6 +82,15 @@ export async function accountPage(site: Site, name: string): Promise<HTMLElement
       results,
     ),
   );
+}
+
+/** A browser shows no reason for a download that fails, so this asks first. It reads no more than an answer's start. */
+async function whyRefused(url: string): Promise<string | undefined> {
+  const answer = await fetch(url).catch(() => undefined);
+  if (!answer) return "The indexer cannot be reached.";
+  if (answer.ok) return answer.body?.cancel().then(() => undefined);
+  const problem: { detail?: string } = await answer.json().catch(() => ({}));
+  return `The indexer says: ${problem.detail ?? answer.statusText}`;
 }
 
 /** The start of the day that is `days` after `date`, in the reader's own time zone. */

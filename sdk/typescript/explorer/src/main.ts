@@ -5,7 +5,7 @@
 
 import { Indexer } from "../../src/history.ts";
 import { Network, type Genesis } from "../../src/network.ts";
-import { button, card, h, show, showNetwork, warning } from "../../wallet/src/dom.ts";
+import { button, card, h, show, showNetwork } from "../../wallet/src/dom.ts";
 import { accountPage } from "./account.ts";
 import { keepFresh } from "./live.ts";
 import { describe, type Site } from "./parts.ts";
@@ -41,7 +41,6 @@ function failure(error: unknown): HTMLElement {
 }
 
 function searchBox({ network }: Site): HTMLElement {
-  const alert = warning();
   const input = h("input", {
     type: "search",
     ariaLabel: "Search",
@@ -50,14 +49,23 @@ function searchBox({ network }: Site): HTMLElement {
     autocapitalize: "off",
     spellcheck: false,
   });
-  const find = () => {
-    const route = routeFor(network, input.value);
+  const go = (route: string) => {
     visited.delete(route);
     // Someone who searches again is waiting for a payment to appear.
     if (location.hash === route) dispatchEvent(new Event("hashchange"));
     else location.hash = route;
   };
-  return h("form", { className: "search" }, input, button("Find", "primary", find, alert), alert);
+  const find = () => {
+    try {
+      go(routeFor(network, input.value));
+    } catch (error) {
+      // The last answer must not pass for this one, even if it is still on its way.
+      history.pushState(null, "", "#/refused");
+      show(failure(error));
+      input.focus();
+    }
+  };
+  return h("form", { className: "search" }, input, button("Find", "primary", find));
 }
 
 try {

@@ -52,7 +52,7 @@ export async function overviewPage(site: Site): Promise<HTMLElement> {
     h("section", { className: "card" }, h("h2", {}, "Latest payments"), latest.results),
   );
   const lookAtFigures = async () => (await lookAtStatus()) && volume.look();
-  refreshers.set(page, () => Promise.allSettled([lookAtFigures(), latest.look()]));
+  refreshers.set(page, () => Promise.all([lookAtFigures(), latest.look()]));
   return page;
 }
 

@@ -79,7 +79,8 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
       if (hasGrown || !page.more || tries >= most) return { hasMore: page.more, hasGrown };
     }
   };
-  const extend = async () => {
+  /** Says whether the indexer answered. */
+  const extend = async (): Promise<boolean> => {
     more.disabled = true;
     try {
       const { hasMore, hasGrown } = await fetchPage();
@@ -91,11 +92,14 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
         Array.from(rows.values(), ({ row }) => row),
         isAll,
       );
+      return true;
     } catch (error) {
       more.hidden = false;
       status.textContent = describe(error);
+      return false;
+    } finally {
+      more.disabled = false;
     }
-    more.disabled = false;
   };
   more.onclick = extend;
 
