@@ -129,4 +129,35 @@ test("the wallet pays only what is wanted", { timeout: 900_000 }, async (t) => {
     }
     await payee.getByText("106.00").waitFor();
   });
+
+  await t.test("a price of the whole balance leaves test funds on offer (Z3410)", async (t) => {
+    const phone = await fundedWallet(t, browser, demo);
+    await open(phone, (await post("invoices", { amount: "10000" })).payment_link);
+    await phone.getByRole("definition").filter({ hasText: "100.00 TEST" }).waitFor();
+    assert.ok(await phone.getByRole("button", { name: "Get test funds" }).isVisible());
+  });
+
+  await t.test("a payment that its owner shuts out is not blamed on another copy (Z3410)", async (t) => {
+    const { phone } = await timedOut(t);
+    for (const name of ["Go to wallet", "I have lost a device", "Shut them out"]) await press(phone, name);
+    await shows(phone, "Old payments are shut out");
+    await press(phone, "Go to wallet");
+    await phone.getByRole("button", { name: /Not paid|Held/ }).click();
+    await look(phone, "wallet-shut-out");
+    assert.doesNotMatch(await phone.locator("main").innerText(), /another copy/i);
+  });
+
+  await t.test("many open checkouts leave the wallet a connection, and each still follows its invoice (Z3410)", async (t) => {
+    const phone = await fundedWallet(t, browser, demo);
+    const checkouts = [];
+    while (checkouts.length < 7) {
+      const [tab, invoice] = [await phone.context().newPage(), await post("invoices", { amount: "100" })];
+      await Promise.all([tab.waitForResponse(/events/), tab.goto(invoice.checkout_url)]);
+      checkouts.push({ tab, invoice });
+    }
+    const [{ tab, invoice }] = checkouts;
+    await open(phone, invoice.payment_link);
+    await press(phone, "Pay 1.00 TEST");
+    await shows(tab, "Paid");
+  });
 });

@@ -17,6 +17,13 @@ function textOf(photo) {
   return jsQR(new Uint8ClampedArray(data), width, height).data;
 }
 
+/** On a busy machine, another code may stand in for it at first. */
+async function shortReceipt(phone) {
+  await press(phone, "Show to a till");
+  await phone.getByText("even to a till with no connection").waitFor();
+  return photograph(phone);
+}
+
 /** Begins a sale, and has the phone scan its link. */
 async function charge(till, phone, amount) {
   await till.getByLabel("Amount").fill(amount);
@@ -67,8 +74,7 @@ test("a sale needs a connection on one side only", { timeout: 600_000 }, async (
     await till.context().setOffline(true);
     await charge(till, phone, "4.50");
     await press(phone, "Pay 4.50 TEST");
-    await press(phone, "Show to a till");
-    const receipt = await photograph(phone);
+    const receipt = await shortReceipt(phone);
     await look(phone, "counter-receipt");
     await press(phone, "Done");
 
@@ -130,8 +136,8 @@ test("a sale needs a connection on one side only", { timeout: 600_000 }, async (
   await t.test("a till goes back to a sale that was paid and given up, once (T4)", async (t) => {
     const [till, phone] = await newCounter(t);
     await charge(till, phone, "4.50");
-    for (const name of ["Pay 4.50 TEST", "Show to a till"]) await press(phone, name);
-    const receipt = textOf(await photograph(phone));
+    await press(phone, "Pay 4.50 TEST");
+    const receipt = textOf(await shortReceipt(phone));
     const chargeAnew = async (leave) => {
       await press(till, leave);
       await till.getByLabel("Amount").fill("9");
@@ -170,7 +176,7 @@ test("a sale needs a connection on one side only", { timeout: 600_000 }, async (
     await restore();
     await press(phone, "Done");
     await phone.getByRole("button", { name: "was shown to the till" }).click();
-    const next = await phone.getByRole("button", { name: "Cancel this payment" }).evaluate((button) => {
+    const next = await phone.getByRole("button", { name: "Cancel this payment", disabled: false }).evaluate((button) => {
       button.click();
       return document.querySelector("main h1").textContent;
     });
@@ -180,5 +186,54 @@ test("a sale needs a connection on one side only", { timeout: 600_000 }, async (
     await shows(till, "Paid");
     await phone.context().setOffline(false);
     await phone.getByText("It was too late to cancel").waitFor();
+  });
+
+  await t.test("a phone that has paid, and then loses its signal, still has a code for the till (Z3406)", async (t) => {
+    const [till, phone] = await newCounter(t);
+    const before = balance();
+    await charge(till, phone, "2.00");
+    await press(phone, "Pay 2.00 TEST");
+    await shows(phone, "Paid");
+    await phone.context().setOffline(true);
+    await press(phone, "Show to a till");
+    await phone.getByText("The till needs a connection").waitFor();
+    await look(phone, "counter-paid-offline");
+    await type(till, textOf(await photograph(phone)));
+    await shows(till, "Paid");
+    assert.equal(balance(), before + 200);
+
+    await phone.context().setOffline(false);
+    await press(phone, "Done");
+    await phone.getByRole("button", { name: /−2\.00/ }).click();
+    await shortReceipt(phone);
+  });
+
+  await t.test("each tab keeps its sale, a second payer is told so, and a reload hands nothing over (Z3409, Z3410)", async (t) => {
+    const [till, phone] = await newCounter(t);
+    const [other, friend] = [await till.context().newPage(), await fundedWallet(t, browser, demo)];
+    await other.goto(till.url());
+    await other.getByLabel("Amount").fill("9");
+    await charge(till, phone, "4.50");
+    await friend.goto(`${demo.shop}/wallet/#${textOf(await photograph(till))}`);
+    const codes = [];
+    for (const payer of [phone, friend]) {
+      await press(payer, "Pay 4.50 TEST");
+      codes.push(textOf(await shortReceipt(payer)));
+    }
+    await press(other, "Charge");
+    await shows(other, "Scan to pay");
+    await till.reload();
+    assert.equal(await till.locator(".amount").textContent(), "4.50 TEST");
+    await type(till, codes[0]);
+    await till.getByText("Hand the goods over").waitFor();
+
+    await till.reload();
+    await till.getByText(/accepted it on .*\d:\d\d/).waitFor();
+    assert.equal(await till.getByText("Hand the goods over").count(), 0);
+    await look(till, "counter-reloaded");
+    await other.reload();
+    await type(other, codes[1]);
+    await refuses(other, /paid twice.*refund 4\.50 TEST to lp1/);
+    assert.equal(await other.locator(".amount").textContent(), "9.00 TEST");
   });
 });

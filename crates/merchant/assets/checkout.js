@@ -26,25 +26,39 @@ function tick() {
   timer.textContent = hours ? `${hours} h ${minutes} min` : `${minutes}:${String(seconds % 60).padStart(2, "0")}`;
 }
 
-function follow() {
-  const events = new EventSource(`${location.pathname}/events`);
-  events.onmessage = ({ data }) => {
-    offline.hidden = true;
-    const card = new DOMParser().parseFromString(data, "text/html").body.firstElementChild;
-    show(card);
-    // Late money and refunds still change a closed invoice. But a browser has few connections for all its tabs.
-    if (document.hidden && ["paid", "expired"].includes(card.dataset.state)) {
-      events.close();
-      document.addEventListener("visibilitychange", follow, { once: true });
-    }
-  };
-  // A browser gives up for good on a proxy's 502, so reconnect by hand.
-  events.onerror = () => {
-    events.close();
-    offline.hidden = false;
-    setTimeout(follow, 1000);
-  };
+// A browser has six connections for all its tabs, so only the checkout that was last in front holds one. Others ask in turns.
+const checkouts = new BroadcastChannel("checkouts");
+let isInFront, events, pause;
+
+function follow(pauseMs = 0) {
+  events?.close();
+  clearTimeout(pause);
+  pause = setTimeout(() => {
+    events = new EventSource(`${location.pathname}/events`);
+    events.onmessage = ({ data }) => {
+      offline.hidden = true;
+      show(new DOMParser().parseFromString(data, "text/html").body.firstElementChild);
+      if (!isInFront) follow(2000);
+    };
+    // A browser gives up for good on a proxy's 502, so reconnect by hand.
+    events.onerror = () => {
+      offline.hidden = false;
+      follow(1000);
+    };
+  }, pauseMs);
 }
+
+function comeToFront() {
+  checkouts.postMessage(null);
+  isInFront = true;
+  follow();
+}
+
+checkouts.onmessage = () => {
+  isInFront = false;
+  follow(2000);
+};
+addEventListener("focus", comeToFront);
 
 main.addEventListener("click", async ({ target }) => {
   const link = target.dataset.copy;
@@ -60,4 +74,4 @@ main.addEventListener("click", async ({ target }) => {
 
 show(main.firstElementChild);
 setInterval(tick, 500);
-follow();
+comeToFront();

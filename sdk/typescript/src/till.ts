@@ -69,21 +69,43 @@ export class Till {
   async take(sale: Sale, code: string): Promise<Transfer> {
     const signed = isTransferCode(code) && parseTransferCode(code);
     const transfer = signed ? verifyTransfer(this.#client.network, signed) : this.keys.verify(code).transfer;
-    if (await this.paid(transfer)) throw new LanternError("reused");
     const { recipient, reference, amount } = transfer;
+    if (recipient === this.account && (await this.paid(transfer)))
+      throw await this.#refuseAnother(transfer, !signed);
     if (recipient !== this.account || reference !== sale.reference || amount !== sale.amount)
       throw new LanternError("wrong_sale");
     if (transfer.sender === recipient) throw new LanternError("wrong_sale", { message: TO_ITSELF });
 
     const proof = signed && { receipt: await this.#confirm(signed) };
-    if (!(await this.#store.create(this.#sold, reference, { transfer, code: code.trim(), ...proof })))
-      throw new LanternError("reused");
+    const record = { transfer, takenAt: Date.now(), code: code.trim(), ...proof };
+    if (!(await this.#store.create(this.#sold, reference, record)))
+      throw await this.#refuseAnother(transfer, true);
     return transfer;
   }
 
   /** The transfer that it took for a sale, if it has taken one. */
   async paid({ reference }: Pick<Sale, "reference">): Promise<Transfer | undefined> {
-    return ((await this.#store.read(this.#sold, reference)) as { transfer: Transfer } | undefined)?.transfer;
+    return (await this.#record(reference))?.transfer;
+  }
+
+  /** When it took that, by its own clock. Release 0.2.0 did not note it. */
+  async takenAt({ reference }: Pick<Sale, "reference">): Promise<number | undefined> {
+    return (await this.#record(reference))?.takenAt;
+  }
+
+  async #record(reference: Hex) {
+    return (await this.#store.read(this.#sold, reference)) as
+      { transfer: Transfer; takenAt?: number } | undefined;
+  }
+
+  /** The refusal of `transfer`, whose sale has been taken: for that very transfer, or for another customer's. */
+  async #refuseAnother(transfer: Transfer, isFinal: boolean): Promise<LanternError> {
+    if (isSame((await this.paid(transfer))!, transfer)) return new LanternError("reused");
+    const money = `${this.#client.network.formatMoney(transfer.amount)} to ${transfer.sender}`;
+    const message = isFinal
+      ? `This sale has been paid twice, and this is the second payment. Hand nothing over for it, and refund ${money}.`
+      : `Another payment has paid this sale, so the till has not sent this one. Its payer should cancel it. If it has gone through, refund ${money}.`;
+    return new LanternError("reused", { message });
   }
 
   async #confirm(signed: SignedTransfer): Promise<Receipt> {

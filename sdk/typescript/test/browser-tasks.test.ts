@@ -7,7 +7,6 @@ import { managedNonce } from "@noble/ciphers/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Key, newPhrase, parseLink, signTransfer } from "../src/index.ts";
-import { reference } from "./support/harness.ts";
 import { alerted, balance, create, heading, press, unlock } from "./support/page.ts";
 import { createFunded, link, look, setUp } from "./support/scene.ts";
 import { alice, network } from "./support/vectors.ts";
@@ -43,14 +42,11 @@ describe("the browser wallet", { concurrency: 3 }, () => {
 
     await page.unroute("**/v1/**");
     await page.getByText("0.00", { exact: true }).waitFor();
-    const recipient = await page.locator("#address").innerText();
-    const transfer = {
-      sender: alice.address,
-      sequence: 0,
-      recipient,
-      amount: "150",
-      reference: reference(0),
-    };
+    const { recipient, reference } = parseLink(
+      network,
+      await page.evaluate(() => navigator.clipboard.readText()),
+    );
+    const transfer = { sender: alice.address, sequence: 0, recipient, amount: "150", reference: reference! };
     ledger.submit(signTransfer(network, alice, transfer));
     await page.getByText("1.50 has arrived").waitFor();
     await look(page, "request");

@@ -14,7 +14,7 @@ import { View } from "../src/view.ts";
 import { certify, gateway, Ledger } from "./support/fake.ts";
 import { scratch, serve } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
-import { alice, carol, network, vectors } from "./support/vectors.ts";
+import { alice, bob, carol, network, vectors } from "./support/vectors.ts";
 
 const { short } = vectors;
 const PATIENT = { timeoutMs: 120_000 };
@@ -120,6 +120,20 @@ test("a till accepts no signed transfer whose slot went to another", async (t) =
   const own = signTransfer(network, carol, { ...parseTransferCode(code).transfer, sender: carol.address });
   await assert.rejects(till.take(sale, transferCode(own)), { code: "wrong_sale", message: /to itself/ });
   assert.equal(await till.paid(sale), undefined);
+});
+
+test("a second customer's payment for one sale is not called used (Z3409)", async (t) => {
+  const { ledger, till, sale, payment, online, offline } = await counter(t);
+  await online.refresh({ forOffline: true });
+  const code = await offline().signOffline(payment);
+  await till.take(sale, code);
+  await assert.rejects(till.take(sale, code), { code: "reused", message: /used already/ });
+  const second = signTransfer(network, bob, { ...parseTransferCode(code).transfer, sender: bob.address });
+  await assert.rejects(till.take(sale, transferCode(second)), {
+    code: "reused",
+    message: /Another payment has paid/,
+  });
+  assert.deepEqual(amounts(ledger), [450]);
 });
 
 test("a till has the receipt settled before it takes a signed transfer (Z662)", async (t) => {

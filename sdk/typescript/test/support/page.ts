@@ -41,7 +41,8 @@ export async function openWallet(
       const { address } = (await json(request)) as { address: string };
       return response.end(JSON.stringify(await faucet.pay({ recipient: address, amount: gift })));
     }
-    const file = request.url === "/" ? "/index.html" : request.url!;
+    const { pathname } = new URL(request.url!, "http://wallet");
+    const file = pathname === "/" ? "/index.html" : pathname;
     const body = await readFile(new URL(`../../wallet/dist${file}`, import.meta.url));
     return response.setHeader("content-type", TYPES[extname(file)]!).end(body);
   });

@@ -1,7 +1,16 @@
 // An unlocked wallet, and what the screens show of it. All of that has been verified in this browser.
 
 import { browserStore } from "../../src/browser.ts";
-import { hasCode, shorten, ShortKeys, transferId, upkeepOf, Wallet } from "../../src/index.ts";
+import {
+  hasCode,
+  shorten,
+  ShortKeys,
+  signTransfer,
+  transferCode,
+  transferId,
+  upkeepOf,
+  Wallet,
+} from "../../src/index.ts";
 import type {
   Balance,
   Client,
@@ -14,9 +23,11 @@ import type {
   Store,
   Transfer,
 } from "../../src/index.ts";
+import { isDead } from "../../src/paid.ts";
 import { sleep } from "../../src/time.ts";
 import { isSame } from "../../src/transfer.ts";
 import type { Shop } from "../../src/wanted.ts";
+import { Closings } from "./closings.ts";
 import type { Config } from "./config.ts";
 import { explain, Plain } from "./dom.ts";
 import { Marks } from "./marks.ts";
@@ -35,6 +46,7 @@ export class Account {
   readonly network: Network;
   readonly wallet: Wallet;
   readonly payees: Payees;
+  readonly closings: Closings;
   /** The payments whose end the payer has not been shown. One that ends later must not do so in silence, or it is paid again. */
   readonly unseen: Marks;
   /** Those of them whose notice the payer has put away. The wallet still asks before it repeats one. */
@@ -59,7 +71,10 @@ export class Account {
   /** Set by a screen on which someone waits to be paid. */
   isExpecting = () => false;
   readonly #client: Client;
+  readonly #key: Key;
   readonly #store: Store;
+  /** The dead payments that a read has shown nothing else to have made. The wallet forgets its reads when it is reloaded. */
+  readonly #unpaid: Marks;
   /** When the activity last added up, or a receipt last came. */
   #progressed = Date.now();
   #refreshing?: Promise<void>;
@@ -76,9 +91,12 @@ export class Account {
     this.unseen = new Marks(`${client.network.id}/${key.address}/unseen`);
     this.dismissed = new Marks(`${client.network.id}/${key.address}/dismissed`);
     this.regretted = new Marks(`${client.network.id}/${key.address}/regretted`);
+    this.#unpaid = new Marks(`${client.network.id}/${key.address}/unpaid`);
+    this.closings = new Closings(`${client.network.id}/${key.address}/closings`);
     this.faucet = faucet;
     this.explorer = explorer;
     this.#client = client;
+    this.#key = key;
     this.#store = store;
   }
 
@@ -121,6 +139,12 @@ export class Account {
       if (!hasCode(error, "pending")) throw error;
     });
     await this.loadActivity();
+  }
+
+  /** Learns from its shop whether a payment that went through came in time. */
+  async askAfter({ state, transfer }: Activity): Promise<void> {
+    const origin = state === "confirmed" && shopOf(this.payees.book, transfer);
+    if (origin && (await this.closings.ask(origin, transfer))) this.onChange();
   }
 
   /** Sends a payment that timed out until it ends or is given up, on any screen and in a hidden tab too. */
@@ -182,6 +206,11 @@ export class Account {
     return shorten(this.#client, receipt, { hints, keys: await ShortKeys.open(this.network, this.#store) });
   }
 
+  /** The code with which a connected till gets `receipt` for itself. Its transfer is final, so this signs nothing new. */
+  codeOfPaid({ inclusion }: Receipt): string {
+    return transferCode(signTransfer(this.network, this.#key, inclusion.transfer));
+  }
+
   async getTestFunds(): Promise<void> {
     const response = await fetch(this.faucet!, {
       method: "POST",
@@ -209,6 +238,8 @@ export class Account {
       await this.loadActivity();
       if (wasWhole || this.activity.length > known) this.#progressed = Date.now();
       this.onChange();
+      const dismissed = this.dismissed.among(this.activity);
+      for (const it of this.unseen.among(this.activity)) if (!dismissed.includes(it)) void this.askAfter(it);
     }
     this.#refreshing = undefined;
   }
@@ -247,6 +278,13 @@ export class Account {
   /** Reads the activity from the store. It needs no network. */
   async loadActivity(): Promise<void> {
     const unproved = (await this.wallet.history(Infinity)).filter(({ state }) => state !== "confirmed");
+    const dead = unproved.filter(isDead);
+    const unpaid = this.#unpaid.among(dead);
+    for (const it of dead) {
+      if (!unpaid.includes(it)) {
+        if (!it.order) this.#unpaid.add(it.transfer);
+      } else if (it.order === "unsure") delete it.order;
+    }
     const proved = (await this.wallet.statement.receipts())
       // The payment that a call-off cancelled has the row.
       .filter(({ inclusion }) => upkeepOf(inclusion.transfer) !== "call-off")
@@ -265,7 +303,11 @@ export class Account {
       (a, b) => place(b) - place(a),
     );
     this.holds = await this.wallet.holds();
-    for (const { state, transfer } of this.activity) if (state === "pending") this.unseen.add(transfer);
+    for (const it of this.activity) {
+      if (it.state !== "pending") continue;
+      this.unseen.add(it.transfer);
+      if (it.unwanted === "cancelled") this.closings.noteCancelled(it.transfer);
+    }
   }
 }
 

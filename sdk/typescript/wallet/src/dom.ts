@@ -71,6 +71,29 @@ export function button(label: string, className: string, action: () => unknown, 
   return element;
 }
 
+/** How long a button that decides about money is on show before it works. A press that comes sooner was meant for something else. */
+const READING_MS = 1000;
+
+/** What starts that wait again, for each such button. */
+const waits = new WeakMap<Element, () => void>();
+
+/** Has `element` work only once it has been in front of the payer for a moment. */
+export function unhurried(element: HTMLButtonElement): HTMLButtonElement {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const wait = () => {
+    element.disabled = true;
+    clearTimeout(timer);
+    timer = setTimeout(() => (element.disabled = false), READING_MS);
+  };
+  waits.set(element, wait);
+  // Another window can hide this one, and close just as the payer presses.
+  window.onfocus = document.onvisibilitychange = () => {
+    for (const button of document.querySelectorAll("button")) waits.get(button)?.();
+  };
+  wait();
+  return element;
+}
+
 /** A screen with one purpose. Enter presses its primary button. */
 export function card(heading: string, ...children: Child[]): HTMLElement {
   return h("form", { className: "card", onsubmit: () => false }, title(heading), ...children);
@@ -81,8 +104,8 @@ export function facts(rows: Record<string, Child>): HTMLElement {
   return h("dl", {}, ...present.flatMap(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]));
 }
 
-export function time(ms: number): string {
-  return new Date(ms).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+export function time(ms: number, timeStyle: "short" | "medium" = "short"): string {
+  return new Date(ms).toLocaleString(undefined, { dateStyle: "medium", timeStyle });
 }
 
 export const short = (address: string) => `${address.slice(0, 7)}…${address.slice(-4)}`;

@@ -9,7 +9,7 @@ import { notices } from "./notices.ts";
 import { askWhom } from "./pay.ts";
 import { hostOf, shopOf, type Payees } from "./payees.ts";
 import { stepAway } from "./place.ts";
-import { describe, showActivity } from "./receipt.ts";
+import { describe, showActivity, STATES } from "./receipt.ts";
 import { showAddress } from "./receive.ts";
 import { refundedBy } from "./refunds.ts";
 import { showScanner } from "./scan.ts";
@@ -159,12 +159,14 @@ function row(account: Account, book: Payees["book"], activity: Activity): HTMLEl
   const shop = order && shopOf(book, order);
   const isToSelf = transfer.sender === transfer.recipient;
   const upkeep = upkeepOf(transfer);
-  const { name } = describe(account, activity);
+  const state = describe(account, activity);
+  const { name } = state;
   const party = shop ? hostOf(shop) : book.names[other] || short(other);
   const lead = refunded ? "Refund from " : incoming ? "From " : shop ? "" : "To ";
   const who = isToSelf ? "To yourself" : lead + party;
   const when = issued(activity);
-  const details = [!("receipt" in activity) && name, when && time(when)].filter(Boolean);
+  const needsName = !("receipt" in activity) || state === STATES.afterClosing;
+  const details = [needsName && name, when && time(when)].filter(Boolean);
   const isVoid = activity.state === "beaten" || activity.state === "cancelled";
   return h(
     "button",

@@ -5,7 +5,8 @@ import { loadConfig } from "./config.ts";
 import { button, card, explain, h, show, showNetwork } from "./dom.ts";
 import { showHome } from "./home.ts";
 import { isPaying, openLink } from "./pay.ts";
-import { rememberedLink, stepAway } from "./place.ts";
+import { checkoutLink, offeredLink, shownRequest, stepAway } from "./place.ts";
+import { showAddress } from "./receive.ts";
 import { obtainKey } from "./unlock.ts";
 
 try {
@@ -13,12 +14,16 @@ try {
   showNetwork(config.client.network);
   const account = await Account.open(config, await obtainKey());
   const route = () => {
-    const link = location.hash.slice(1) || rememberedLink();
-    // Once a link is paid, a reload must not offer it again.
-    history.replaceState(null, "", location.pathname + location.search);
+    const url = new URL(location.href);
+    const link = url.hash.slice(1) || offeredLink.value;
+    if (link && url.searchParams.get("from") === "checkout") checkoutLink.keep(link);
+    // Once a link is paid, a reload must not offer it again. Nor did the next one come from that checkout.
+    url.searchParams.delete("from");
+    history.replaceState(null, "", url.pathname + url.search);
     // The payer must see how a payment ends before being offered another.
     if (isPaying) return;
     if (link) void openLink(account, link);
+    else if (shownRequest.value) showAddress(account, () => showHome(account), shownRequest.value);
     else showHome(account);
   };
   addEventListener("hashchange", route);

@@ -17,6 +17,9 @@ function news(account: Account, activity: Activity): string {
   const payment = `Your payment of ${account.network.formatMoney(transfer.amount)} to ${payeeOf(account, transfer)}`;
   const state = describe(account, activity);
   if (state === STATES.tooLate) return `${payment} went through. It was too late to cancel.`;
+  if (state === STATES.afterClosing)
+    return `${payment} went through, but the order had closed. Ask the shop for your order or a refund.`;
+  if (state === STATES.refunded) return `${payment} came too late, and was refunded.`;
   if (state === STATES.replaced) return `${payment} was made by another payment from this account.`;
   if (state === STATES.doubted) return `${payment} may have been made by another payment from this account.`;
   if (activity.state === "confirmed") return `${payment} went through.`;
@@ -42,7 +45,7 @@ function holding(account: Account, { amount, claims }: Hold): string {
   const why =
     named.length > 0
       ? `for a payment that may still go through: ${named.join(", or ")}`
-      : "from an earlier collision";
+      : "from before the account was renewed";
   return `${network.formatMoney(amount)} is held ${why}. You can spend the rest.`;
 }
 

@@ -5,7 +5,7 @@
 
 import type { Address, Transfer } from "../../src/index.ts";
 
-type Order = Pick<Transfer, "recipient" | "reference">;
+export type Order = Pick<Transfer, "recipient" | "reference">;
 
 interface Book {
   /** What the owner calls each address. */
@@ -41,7 +41,7 @@ export class Payees {
   }
 }
 
-const orderKey = ({ recipient, reference }: Order) => `${recipient}/${reference}`;
+export const orderKey = ({ recipient, reference }: Order) => `${recipient}/${reference}`;
 
 export const shopOf = (book: Book, order: Order): string | undefined => book.shops[orderKey(order)];
 

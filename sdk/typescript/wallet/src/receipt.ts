@@ -5,7 +5,7 @@ import { isSame } from "../../src/transfer.ts";
 import { UNWANTED } from "../../src/wanted.ts";
 import { issued, type Account, type Activity } from "./account.ts";
 import { keysOfTill, showShortReceipt, showSignedCode } from "./counter.ts";
-import { button, card, facts, h, money, saveReceipt, show, time, warning } from "./dom.ts";
+import { button, card, facts, h, money, saveReceipt, show, time, unhurried, warning } from "./dom.ts";
 import { showHome } from "./home.ts";
 import { hostOf, shopOf } from "./payees.ts";
 import { refundedBy } from "./refunds.ts";
@@ -40,6 +40,12 @@ export const STATES = {
       "If the till said Paid, it is paid, and this wallet will show that once it is connected. If not, show the code again, or connect and cancel it before you pay another way.",
   },
   tooLate: { name: "Paid", meaning: `It was too late to cancel. ${FINAL}` },
+  afterClosing: {
+    name: "Sent, but the order had closed",
+    meaning:
+      "The money has gone, but may have bought nothing. Do not pay again. Ask the shop for your order or a refund, and show it this receipt.",
+  },
+  refunded: { name: "Refunded", meaning: "The order had closed, and the shop has sent the money back." },
   replaced: {
     name: "Paid by another payment",
     meaning:
@@ -58,7 +64,7 @@ export const STATES = {
   held: {
     name: "Held",
     meaning:
-      "Another copy of this wallet paid at the same moment, and the network could not choose between the two. This may still go through, or never, so its money is held. You can spend the rest.",
+      "The account was renewed before the network had decided this payment. It may still go through, or never, so its money is held. You can spend the rest.",
   },
   cancelled: {
     name: "Cancelled",
@@ -75,6 +81,10 @@ export const STATES = {
   beaten: {
     name: "Not paid",
     meaning: "Another copy of this wallet paid at the same moment, so this payment did not happen.",
+  },
+  shutOut: {
+    name: "Not paid",
+    meaning: "The account was renewed before this payment went through, so it never can. Nothing was paid.",
   },
   unproved: {
     name: "No receipt",
@@ -98,6 +108,17 @@ export function describe(account: Account, activity: Activity): { name: string; 
   }
   if ("order" in activity && activity.order)
     return activity.order === "paid" ? STATES.replaced : STATES.doubted;
+  const { sequence, amount } = activity.transfer;
+  if (activity.state === "confirmed" && account.closings.of(activity.receipt)) {
+    const isReturn = (it: Activity) => refundedBy(it, account.activity)?.sequence === sequence;
+    const returned = account.activity
+      .filter(isReturn)
+      .reduce((sum, it) => sum + BigInt(it.transfer.amount), 0n);
+    return returned >= BigInt(amount) ? STATES.refunded : STATES.afterClosing;
+  }
+  // Only another payment's receipt for its slot shows that there is another copy of the key.
+  const hasItsSlot = (it: Activity) => it.state === "confirmed" && it.transfer.sequence === sequence;
+  if (activity.state === "beaten" && !account.activity.some(hasItsSlot)) return STATES.shutOut;
   if (activity.state === "confirmed" && account.regretted.among([activity]).length > 0) return STATES.tooLate;
   const upkeep = upkeepOf(activity.transfer);
   return STATES[upkeep === "opening" || upkeep === "refund" ? upkeep : activity.state];
@@ -128,6 +149,8 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
   const state = describe(account, activity);
   const isOpen = activity.state === "pending" && activity.pause !== "held";
   const unwanted = activity.state === "pending" && activity.unwanted;
+  const closed = activity.state === "confirmed" && account.closings.of(activity.receipt);
+  const shopsWord = unwanted || closed;
   const waits = !unwanted && (state === STATES.unasked || state === STATES.handedOver);
   const hasCode = waits && (state === STATES.handedOver || !!keysOfTill(transfer.reference));
   const showCode = () =>
@@ -139,7 +162,7 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
   const screen = card(
     state.name,
     state !== STATES.opening && h("p", { className: "amount" }, ...money(network, transfer.amount)),
-    !!unwanted && h("p", { className: "note" }, UNWANTED[unwanted]),
+    !!shopsWord && h("p", { className: "note" }, UNWANTED[shopsWord]),
     h("p", {}, state.meaning),
     facts({
       Shop: shop && h("strong", {}, hostOf(shop)),
@@ -156,13 +179,15 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
       other !== account.wallet.address &&
       h("label", {}, "Your name for this address", name),
     alert,
-    hasCode && button("Show the code to the till", "primary", showCode, alert),
-    waits && button("Keep trying", hasCode ? "" : "primary", () => account.keepTrying(transfer), alert),
+    // These move whenever the payment does, and one may then be where the payer was aiming for another.
+    hasCode && unhurried(button("Show the code to the till", "primary", showCode, alert)),
+    waits &&
+      unhurried(button("Keep trying", hasCode ? "" : "primary", () => account.keepTrying(transfer), alert)),
     isOpen &&
       state !== STATES.cancelling &&
-      button("Cancel this payment", "", () => account.cancel(transfer), alert),
+      unhurried(button("Cancel this payment", "", () => account.cancel(transfer), alert)),
     extra,
-    (state === STATES.confirmed || state === STATES.tooLate) &&
+    [STATES.confirmed, STATES.tooLate, STATES.afterClosing].includes(state) &&
       receipt &&
       button("Show to a till", "", () => showShortReceipt(account, receipt, () => showHome(account)), alert),
     isOpen
@@ -176,15 +201,17 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
       receipt && !exit && !!explorer && h("a", { className: "quiet", ...lookUp }, "See in explorer"),
     ),
   );
-  if (receipt) screen.prepend(h("div", { className: "tick", ariaHidden: "true" }, "✓"));
+  if (receipt && !closed) screen.prepend(h("div", { className: "tick", ariaHidden: "true" }, "✓"));
   show(screen);
 
   if (activity.state !== "pending" && state !== STATES.doubted) account.unseen.delete(transfer);
   account.isExpecting = () => screen.isConnected && isOpen;
   account.onChange = () => {
-    if (!screen.isConnected || receipt) return;
-    warn();
-    const now = account.activity.find((it) => isSame(it.transfer, transfer));
+    if (!screen.isConnected) return;
+    if (!receipt) warn();
+    const now = receipt ? activity : account.activity.find((it) => isSame(it.transfer, transfer));
     if (now && describe(account, now) !== state) showActivity(account, now, exit);
+    else void account.askAfter(activity);
   };
+  void account.askAfter(activity);
 }

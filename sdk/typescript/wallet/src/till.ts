@@ -7,20 +7,13 @@ import { amountField } from "./amount.ts";
 import { camera } from "./camera.ts";
 import { qrCode } from "./code.ts";
 import { loadConfig } from "./config.ts";
-import { button, card, explain, facts, h, money, show, showNetwork, warning } from "./dom.ts";
+import { button, card, explain, facts, h, money, show, showNetwork, time, warning } from "./dom.ts";
+import { begin, noteTaken, openSale, putAside, unpaidSale } from "./sales.ts";
 
-/** Where the open sale is kept, so that a reload does not lose what a customer may have paid. */
-const saleOf = ({ account, keys }: Till) => `${keys.network.id}/${account}/sale`;
-
-/** Puts `sale` aside. Its customer may have paid, or may yet, so it is never forgotten. */
-function giveUp(till: Till, sale: Sale): void {
-  localStorage.setItem(`${saleOf(till)}/${sale.reference}`, JSON.stringify(sale));
-}
-
-/** The sale that `code` names, if that was given up. */
-function givenUp(till: Till, code: string): Sale | null {
+/** The unpaid sale that `code` names, if there is one. */
+function saleFor(till: Till, code: string): Sale | null {
   const { transfer } = isTransferCode(code) ? parseTransferCode(code) : parseShortReceipt(code).settled;
-  return JSON.parse(localStorage.getItem(`${saleOf(till)}/${transfer.reference}`) ?? "null");
+  return unpaidSale(till, transfer.reference);
 }
 
 function askAccount(): void {
@@ -32,11 +25,11 @@ function askAccount(): void {
 
 function askAmount(till: Till): void {
   const { network } = till.keys;
-  localStorage.removeItem(saleOf(till));
+  putAside(till);
   const [alert, typed] = [warning(), amountField(network)];
   const charge = () => {
     const sale = till.sell(typed.read());
-    localStorage.setItem(saleOf(till), JSON.stringify(sale));
+    begin(till, sale);
     showSale(till, sale);
   };
   const [start, readiness] = [button("Charge", "primary", charge, alert), h("p", { role: "status" })];
@@ -67,10 +60,7 @@ function showSale(till: Till, sale: Sale): void {
       h("p", { className: "amount" }, ...money(till.keys.network, sale.amount)),
       qrCode(sale.link, "The payment link as a QR code", "code dense"),
       button("Scan the customer's code", "primary", () => scan(till, sale)),
-      button("Give up this sale", "quiet", () => {
-        giveUp(till, sale);
-        askAmount(till);
-      }),
+      button("Give up this sale", "quiet", () => askAmount(till)),
     ),
   );
 }
@@ -78,9 +68,9 @@ function showSale(till: Till, sale: Sale): void {
 async function check(till: Till, sale: Sale, code: string): Promise<void> {
   show(card("Checking…"));
   await till.take(sale, code).then(
-    (transfer) => showPaid(till, transfer),
+    (transfer) => showPaid(till, transfer, "This is final. Hand the goods over."),
     (error) => {
-      const earlier = hasCode(error, "wrong_sale") && givenUp(till, code);
+      const earlier = hasCode(error, "wrong_sale") && saleFor(till, code);
       if (earlier && earlier.reference !== sale.reference) offerReturn(till, sale, earlier, code);
       else showRefusal(till, sale, error);
     },
@@ -90,14 +80,17 @@ async function check(till: Till, sale: Sale, code: string): Promise<void> {
 function offerReturn(till: Till, open: Sale, earlier: Sale, code: string): void {
   const amount = till.keys.network.formatMoney(earlier.amount);
   const goBack = () => {
-    giveUp(till, open);
-    localStorage.setItem(saleOf(till), JSON.stringify(earlier));
+    begin(till, earlier);
     return check(till, earlier, code);
   };
   show(
     card(
       "This is for an earlier sale",
-      h("p", {}, `It names a sale of ${amount} that you gave up. Hand nothing over yet.`),
+      h(
+        "p",
+        {},
+        `It names a sale of ${amount} that you gave up, or began in another tab. Hand nothing over yet.`,
+      ),
       button(`Go back to the sale of ${amount}`, "", goBack),
       button("Stay with this sale", "quiet", () => showSale(till, open)),
     ),
@@ -131,11 +124,12 @@ function showRefusal(till: Till, sale: Sale, error: unknown): void {
   );
 }
 
-function showPaid(till: Till, { amount, sender, reference }: Transfer): void {
+function showPaid(till: Till, { amount, sender, reference }: Transfer, advice: string): void {
+  noteTaken(till, reference);
   const screen = card(
     "Paid",
     h("p", { className: "amount" }, ...money(till.keys.network, amount)),
-    h("p", {}, "This is final. Hand the goods over."),
+    h("p", {}, advice),
     facts({ From: h("code", {}, sender), Reference: h("code", {}, reference) }),
     button("New sale", "primary", () => askAmount(till)),
   );
@@ -152,11 +146,14 @@ async function start(): Promise<void> {
   if (!location.hash) return askAccount();
 
   const till = await Till.open(client, location.hash.slice(1), await browserStore("lantern-till"));
-  const sale: Sale | null = JSON.parse(localStorage.getItem(saleOf(till)) ?? "null");
-  const paid = sale && (await till.paid(sale));
-  if (paid) showPaid(till, paid);
-  else if (sale) showSale(till, sale);
-  else askAmount(till);
+  const sale = openSale(till);
+  if (!sale) return askAmount(till);
+  begin(till, sale);
+  const paid = await till.paid(sale);
+  if (!paid) return showSale(till, sale);
+  const takenAt = await till.takenAt(sale);
+  const when = takenAt === undefined ? "earlier" : `on ${time(takenAt, "medium")}`;
+  showPaid(till, paid, `This till accepted it ${when}. It is not a new payment, so hand nothing over twice.`);
 }
 
 await start().catch((error) => {
