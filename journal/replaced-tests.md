@@ -1687,3 +1687,9 @@ These required a recovery on `2f + 1` reports among more than `3f + 1`. `among_f
 ## The formats of lineups
 
 - `only_the_time_and_the_seal_can_change_without_breaking_the_root` now also lets bytes 10 and 11 of a batch change, and its name says so. They were the high half of `leaves`, and are now the committee's number. `lineups.rs` in the same folder shows that a batch or a receipt with another number does not verify.
+
+## The pages' faults (Z3402 to Z3420)
+
+- `asks for an amount, and sees it arrive…` paid its request with no reference, and demanded the tick. That was Z3402. It now pays with the request's.
+- `dashboard.test.js` gives the statement's last day, and not the day after, and demands the same lines. It demands the kept sum, where the page said "it". Its set-up moved to `office.js`.
+- `counter.test.js` waits until Cancel is enabled before it presses it (Z3403), and until the short receipt is on show before it photographs the code (Z3406).

@@ -861,3 +861,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2143](Z2143-beside-a-validator-that-is-full-for-its.md) | 3 | Beside a validator that is full for its vault, one crash stops payments for over 30 s | Open |
 | [Z2144](Z2144-beside-a-full-validator-and-a-dark-one.md) | 2 | Beside a full validator and a dark one, a gateway calls a settled payment `pending` for minutes | Open |
 | [Z3602](Z3602-five-validators.md) | 1 | Among five validators, a twin and a later lost disk spend twice | Fixed |
+| [Z3402, Z3405](Z3402-a-request-ticked-by-other-money.md) | 2 | The wallet ticks a request for other money, and calls a closed invoice paid | Fixed |
+| [Z3403, Z3407, Z3408](Z3403-a-press-that-did-something-else.md) | 2 | A second tap cancels a payment, a reload doubts a cancelled one, and Done closes the tab | Fixed |
+| [Z3406, Z3409](Z3406-no-code-for-the-till.md) | 2 | A paid customer has no code for the till, and a till's second tab loses a sale | Fixed |
+| [Z3411, Z3412, Z3416](Z3411-kept-and-refunded.md) | 1 | Money that the shop has kept is refunded | Fixed |
+| [Z3413](Z3413-another-orders-money.md) | 2 | A search lists other orders' money | Fixed |
+| [Z3414, Z3419](Z3414-a-form-and-its-answer.md) | 2 | A form says that nothing was done when it was, or nothing when it was not | Fixed |
+| [Z3415, Z3417, Z3418](Z3417-an-old-answer-on-show.md) | 2 | The status page miscounts, and the explorer leaves old answers on show | Fixed |
+| [Z3410, Z3420](Z3410-lesser-faults-of-the-pages.md) | 3 | Lesser faults of the pages, and `1.000` paid as 1.00 | Fixed |
