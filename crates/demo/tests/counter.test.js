@@ -236,4 +236,32 @@ test("a sale needs a connection on one side only", { timeout: 600_000 }, async (
     await refuses(other, /paid twice.*refund 4\.50 TEST to lp1/);
     assert.equal(await other.locator(".amount").textContent(), "9.00 TEST");
   });
+
+  // This comes last, since it leaves a validator dead.
+  await t.test("a till with no connection learns a key that it lacks from the phone (Z3406)", async (t) => {
+    const till = await visit(t, browser, PHONE, `${demo.shop}/wallet/till.html`);
+    await till.context().route("**/v1/short-keys", async (route) => {
+      const response = await route.fetch();
+      const keys = (await response.json()).keys.filter(({ signer }) => signer !== 3);
+      await route.fulfill({ response, json: { keys } });
+    });
+    await till.goto(`${till.url()}#${address}`);
+    await till.getByText("the keys of 3 of 4").waitFor();
+    await till.context().setOffline(true);
+    const phone = await fundedWallet(t, browser, demo);
+    process.kill(demo.pids[0], "SIGKILL");
+
+    await charge(till, phone, "2.00");
+    for (const name of ["Pay 2.00 TEST", "Show to a till", "The till has no connection"]) await press(phone, name);
+    await phone.getByText("even to a till with no connection").waitFor();
+    await look(phone, "counter-keys");
+    const photo = await photograph(phone);
+    const [receipt, keys] = textOf(photo).split(" ");
+    await type(till, receipt);
+    await refuses(till, /key that this till has not saved/);
+    await type(till, `${receipt} ${altered(keys, 200)}`);
+    await refuses(till, /does not verify/);
+    await scan(till, photo);
+    await shows(till, "Paid");
+  });
 });

@@ -6,6 +6,7 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { parseAddress, type Address } from "./address.ts";
 import type { Decimal, Hex } from "./bytes.ts";
+import { splitKeys } from "./carried-keys.ts";
 import type { Client } from "./client.ts";
 import { isTransferCode, parseTransferCode } from "./code.ts";
 import { hasCode, LanternError } from "./errors.ts";
@@ -66,7 +67,9 @@ export class Till {
   }
 
   /** Takes what was scanned from the payer's phone. It succeeds once for a sale, and only if that is paid for good. */
-  async take(sale: Sale, code: string): Promise<Transfer> {
+  async take(sale: Sale, scanned: string): Promise<Transfer> {
+    const { code, keys } = splitKeys(scanned);
+    await this.keys.learn(keys);
     const signed = isTransferCode(code) && parseTransferCode(code);
     const transfer = signed ? verifyTransfer(this.#client.network, signed) : this.keys.verify(code).transfer;
     const { recipient, reference, amount } = transfer;

@@ -23,6 +23,7 @@ import type {
   Store,
   Transfer,
 } from "../../src/index.ts";
+import { withKeys } from "../../src/carried-keys.ts";
 import { isDead } from "../../src/paid.ts";
 import { sleep } from "../../src/time.ts";
 import { isSame } from "../../src/transfer.ts";
@@ -204,6 +205,12 @@ export class Account {
   /** The short form of `receipt`, for the till that gave these `hints`. */
   async shorten(receipt: Receipt, hints?: string): Promise<string> {
     return shorten(this.#client, receipt, { hints, keys: await ShortKeys.open(this.network, this.#store) });
+  }
+
+  /** The same from whichever validators are up, with the keys that this till lacks. */
+  async shortenWithKeys(receipt: Receipt, hints?: string): Promise<string> {
+    const code = await this.shorten(receipt);
+    return hints ? withKeys(this.#client, code, hints) : code;
   }
 
   /** The code with which a connected till gets `receipt` for itself. Its transfer is final, so this signs nothing new. */

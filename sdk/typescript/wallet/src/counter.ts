@@ -4,12 +4,15 @@ import { LanternError, type Hex, type Payment, type Receipt } from "../../src/in
 import { sleep } from "../../src/time.ts";
 import type { Account } from "./account.ts";
 import { qrCode } from "./code.ts";
-import { button, card, h, show, watchScreen } from "./dom.ts";
+import { button, card, h, show, warning, watchScreen } from "./dom.ts";
 
 /** Where the last till's reference and keys are kept, so that a reload does not lose them. */
 const LAST_TILL = "last-till";
 /** How long a payer at a counter is left with no code at all. */
 const QUEUE_MS = 3000;
+
+const PROOF = "You have paid. This proves it, even to a till with no connection.";
+const STAND_IN = "You have paid, and this cannot pay twice. The till needs a connection to check this code.";
 
 /** Notes the `keys` of a `link`, and says whether it has any: whether a till will scan the answer. */
 export function noteTill(link: string, reference?: Hex): boolean {
@@ -35,25 +38,33 @@ export async function showSignedCode(account: Account, payment: Payment, leave: 
 
 /** Shows the short receipt. Until the network has made that, it shows the signed transfer, which a till can look up. */
 export async function showShortReceipt(account: Account, receipt: Receipt, leave: () => void): Promise<void> {
+  const hints = keysOfTill(receipt.inclusion.transfer.reference);
   let isOnShow = watchScreen();
+  const offer = (code: string) => isOnShow() && showCode(code, PROOF, leave);
   const making = account
-    .shorten(receipt, keysOfTill(receipt.inclusion.transfer.reference))
+    .shorten(receipt, hints)
     .catch((error) => (error instanceof LanternError ? undefined : Promise.reject(error)));
+
   if (!(await Promise.race([making, sleep(QUEUE_MS)])) && isOnShow()) {
-    const meaning =
-      "You have paid, and this cannot pay twice. The till needs a connection to check this code, since the network has not made one that works without.";
-    const retry = button("Try for a code that needs no connection", "", () =>
-      showShortReceipt(account, receipt, leave),
+    const alert = warning();
+    // Not every till reads carried keys, so they never replace a code that a connected one can use, unless the payer asks.
+    const retry = async () => offer(await account.shortenWithKeys(receipt, hints));
+    showCode(
+      account.codeOfPaid(receipt),
+      STAND_IN,
+      leave,
+      alert,
+      button("The till has no connection", "", retry, alert),
     );
-    showCode(account.codeOfPaid(receipt), meaning, leave, retry);
     isOnShow = watchScreen();
   }
   const code = await making;
-  if (code && isOnShow())
-    showCode(code, "You have paid. This proves it, even to a till with no connection.", leave);
+  if (code) offer(code);
 }
 
-function showCode(code: string, meaning: string, leave: () => void, extra?: HTMLElement): void {
+function showCode(code: string, meaning: string, leave: () => void, ...extra: HTMLElement[]): void {
   const picture = qrCode(code, "A QR code for the till", "code dense");
-  show(card("Show this to the till", picture, h("p", {}, meaning), extra, button("Done", "primary", leave)));
+  show(
+    card("Show this to the till", picture, h("p", {}, meaning), ...extra, button("Done", "primary", leave)),
+  );
 }

@@ -1,6 +1,7 @@
 // A till for a counter with poor signal: `till.html#lp1…`. It holds no secret, and needs a connection only once.
 
 import { browserStore } from "../../src/browser.ts";
+import { splitKeys } from "../../src/carried-keys.ts";
 import { isTransferCode, parseShortReceipt, parseTransferCode } from "../../src/code.ts";
 import { hasCode, parseAddress, Till, type Sale, type Transfer } from "../../src/index.ts";
 import { amountField } from "./amount.ts";
@@ -11,7 +12,8 @@ import { button, card, explain, facts, h, money, show, showNetwork, time, warnin
 import { begin, noteTaken, openSale, putAside, unpaidSale } from "./sales.ts";
 
 /** The unpaid sale that `code` names, if there is one. */
-function saleFor(till: Till, code: string): Sale | null {
+function saleFor(till: Till, scanned: string): Sale | null {
+  const { code } = splitKeys(scanned);
   const { transfer } = isTransferCode(code) ? parseTransferCode(code) : parseShortReceipt(code).settled;
   return unpaidSale(till, transfer.reference);
 }
