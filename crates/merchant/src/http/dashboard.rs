@@ -5,6 +5,8 @@
 
 mod days;
 mod forms;
+mod lists;
+mod overview;
 mod pages;
 mod session;
 mod view;
@@ -88,7 +90,7 @@ async fn draw_as(
 }
 
 async fn overview(State(merchant): Service, session: Session) -> Response {
-    let page = pages::overview(&merchant, &session.caller);
+    let page = overview::overview(&merchant, &session.caller);
     draw(&merchant, &session, page).await
 }
 
@@ -100,7 +102,7 @@ async fn list(
 ) -> Response {
     let page = async {
         merchant.caught_up(list == "payouts").await?;
-        pages::list(&merchant, &session.caller, &list, days::options(&uri)?).await
+        lists::list(&merchant, &session.caller, &list, days::options(&uri)?).await
     };
     draw(&merchant, &session, page).await
 }

@@ -819,3 +819,27 @@ async fn the_dashboard_offers_only_what_can_be_done_and_says_how_it_stands() {
     );
     assert_eq!(found, [true; 6]);
 }
+
+/// Z3414. The second form is from another tab, and gives the other answer.
+#[tokio::test]
+async fn a_word_on_a_payout_in_doubt_can_be_sent_twice_but_not_contradicted() {
+    for (word, other) in [("MarkPaid", "PayAnyway"), ("PayAnyway", "MarkPaid")] {
+        let mut shop = Shop::funded(1_000).await;
+        let scopes = [Scope::Read, Scope::Approve, Scope::Operate];
+        let finance = shop.add_key("finance", &scopes).await;
+        let path = settle_unseen(&mut shop, |own| own).await;
+        write_off(&shop).await;
+        let mut visitor = Visitor {
+            shop: &shop,
+            cookie: String::new(),
+        };
+        visitor.log_in(&finance).await.unwrap();
+        let mut form = visitor.form_on(&path["/v1/".len()..]).await;
+        for (verb, is_refused) in [(word, false), (word, false), (other, true)] {
+            form.insert("verb".into(), verb.into());
+            let answer = visitor.submit(&form).await;
+            assert_eq!(answer.contains("Nothing was done"), is_refused, "{verb}");
+            assert_eq!(answer.is_empty(), !is_refused, "{answer}");
+        }
+    }
+}

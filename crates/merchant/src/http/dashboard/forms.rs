@@ -126,6 +126,7 @@ async fn is_answered(
             PayoutStatus::AwaitingApproval | PayoutStatus::Cancelled
         );
     let word = match pages::twin_in(&form.basis) {
+        Some(_) if !is_approved => None,
         // A twin that has paid it has become one with it.
         Some(twin) if merchant.books.find::<Payout>(&[twin]).await?.is_empty() => {
             Some(Vouched::Paid)
@@ -133,7 +134,6 @@ async fn is_answered(
         Some(_) => Some(Vouched::Unpaid),
         None => payout.vouched_as,
     };
-    let word = word.filter(|_| is_approved || pages::twin_in(&form.basis).is_none());
     Ok(!payout.is_in_doubt()
         && match form.verb {
             Verb::MarkPaid => word == Some(Vouched::Paid),
