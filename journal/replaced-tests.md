@@ -1693,3 +1693,15 @@ These required a recovery on `2f + 1` reports among more than `3f + 1`. `among_f
 - `asks for an amount, and sees it arrive…` paid its request with no reference, and demanded the tick. That was Z3402. It now pays with the request's.
 - `dashboard.test.js` gives the statement's last day, and not the day after, and demands the same lines. It demands the kept sum, where the page said "it". Its set-up moved to `office.js`.
 - `counter.test.js` waits until Cancel is enabled before it presses it (Z3403), and until the short receipt is on show before it photographs the code (Z3406).
+## A feed is proved by its client
+
+The gateway's comparison of sums [was deleted](decisions/a-feed-is-proved-by-its-client.md), so a pruned stretch is a `gap` whether or not it held a payment. The first rows are in `gateway-rules/tests/gateway/feed.rs`. No case in which a payment *is* missed lost its gap.
+
+| Was | Is |
+|---|---|
+| `a_quorum_that_loses_its_feeds_at_once_is_no_gap_…` | `…_is_one_gap`. **Inverted.** The SDKs' proof has the old case: `a_subscriber_is_told_of_a_gateways_gap_only_if_it_lacks_a_payment` |
+| `a_busy_shop_is_told_of_a_lost_stretch_only_if_…`, `a_feed_of_many_accounts_has_a_gap_only_if_…`, `amid_random_losses_restarts_and_liars_…`, `nothing_is_called_missing_while_…` | Each keeps its cases in which a payment is missed. What they said of `missing`, or of gaps that sums spare, is gone |
+| `sums_cost_one_read_in_three_seconds_…` | `subscribers_cost_no_read_while_nothing_is_lost`, which is stricter |
+| `sums_of_different_ages_…`, `an_old_receipt_does_not_make_the_sums_agree`, `an_undecided_sum_…`, `with_no_restart_an_undecided_sum_…`, `liars_that_lose_in_turn_…`, `after_a_reboot_just_after_a_payment_…`, `a_gap_that_is_held_back_…`, `one_that_comes_back_with_its_sum_…`, `a_sum_that_is_too_large_skips_…`, two planted bugs, and the case of a malformed `held` in `cli/tests/gateway/payments.rs` | Deleted with the code that they tested |
+| The expected failures of K11 and U17 | Deleted. The first asked of a gateway what it no longer promises, and the second needs `held`. Each SDK has a new test of an overstated sum |
+| TypeScript's "feeds that look healthy cannot hide a payment" | Its liars had an empty ledger of their own, and so signed a quorum's false read, which no gateway can. They now hide the payment from their feeds only, and the honest gateway ranks last |

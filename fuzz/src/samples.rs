@@ -701,7 +701,6 @@ pub fn json() -> Vec<Vec<u8>> {
             bundles: vec![bundle()],
             cursor: "oldest".into(),
             gap: false,
-            missing: 0
         }),
         json!(query()),
         json!(lane_query()),

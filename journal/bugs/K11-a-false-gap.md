@@ -1,6 +1,6 @@
 # K11: The feed reported a gap to a subscriber that had missed nothing
 
-> 2027-01-02, `41281c3`. **Partly fixed.** [Comparing sums](#comparing-sums) spares most gaps. [The rest no longer pass for a loss](#saying-what-is-proved).
+> 2027-01-02, `41281c3`. **Fixed** on 2027-01-10, by changing who answers: [a gateway says only that a stretch was pruned](../decisions/a-feed-is-proved-by-its-client.md), and the SDK proves whether a payment is missing. A subscriber with no SDK gets more gaps than before. The rest of this page is history.
 
 ## How it showed
 
@@ -99,7 +99,7 @@ A model that wrote none of the argument checked it, by reading. **It is sound, b
 
 ## Comparing sums
 
-The first attempt compared one total with dates. This one compares each validator with itself, and reads no clock. [`sums.rs`](../../crates/gateway-rules/src/feed/sums.rs) has the argument.
+The first attempt compared one total with dates. This one compares each validator with itself, and reads no clock. `sums.rs` had the argument.
 
 - When a validator vouches, its `credited` in that audit is kept as its *base*. The subscriber lacks nothing of it.
 - After a loss it can vouch again: if its `credited` is the same, and not undecided, or has grown by just the payments that were shown and that it places between its two answers. An old receipt has an earlier place.
@@ -165,5 +165,3 @@ With a cursor and no word on what is held, an SDK can settle nothing, and says o
 `after_a_reboot_just_after_a_payment_only_a_true_loss_is_called_missing` shows that. It first replaced the test that is expected to fail, but it allows the `gap`, so we put that test back. The 160 random spells now also check that `missing` is never too large.
 
 **What is left.** After a quorum lose unread stretches, a subscriber that missed nothing is warned of a `gap` if its sum is unknown, or if they restarted just after it was paid. No payment is hidden, and none is falsely called `missing`.
-
-**What a user can do.** Resume with [`held`](../../docs/gateway.md#the-payment-feed), or use an SDK.

@@ -54,7 +54,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [R2](R2-threads-outgrew-the-memory.md) | 2 | With 100 validators and no attack, a gateway's threads took it past 2 GB | Fixed |
 | [G3](G3-overloaded-after-voting.md) | 2 | 429, "did not take the request", for a transfer that went out for votes | Fixed |
 | [G2](G2-ready-with-a-slow-clock.md) | 2 | `/ready` said 200 at a gateway that could pay nobody | Partly fixed, and no fix is possible for the rest |
-| [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Partly fixed |
+| [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Fixed |
 | [G4](G4-evicted-behind-a-proxy.md) | 2 | Behind a proxy, one address evicted the holders of tokens | Partly fixed |
 | [G11](G11-padded-batches-stopped-a-feed.md) | 2 | A payer stopped a shop's feed with padded batches | Fixed |
 | [J7](J7-past-the-http2-cap.md) | 2 | Past its cap on HTTP/2 connections, a gateway answered almost nobody | Fixed |
@@ -505,7 +505,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U11](U11-deposit-links-after-lost-books.md) | 2 | Deposit links stopped matching once the books were lost | Fixed |
 | [U12](U12-a-transfer-races-an-opening.md) | 2 | a gateway races an opening with a transfer that it kept | Open |
 | [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Open |
-| [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Partly fixed |
+| [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Fixed |
 | [U18](U18-every-list-is-incomplete.md) | 3 | One frozen sender makes every account's list incomplete | Open |
 | [U19](U19-older-builds-misread-a-thaw.md) | 2 | Builds from before lanes misread an account that has thawed | Open |
 | [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | Open |
@@ -869,3 +869,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3414, Z3419](Z3414-a-form-and-its-answer.md) | 2 | A form says that nothing was done when it was, or nothing when it was not | Fixed |
 | [Z3415, Z3417, Z3418](Z3417-an-old-answer-on-show.md) | 2 | The status page miscounts, and the explorer leaves old answers on show | Fixed |
 | [Z3410, Z3420](Z3410-lesser-faults-of-the-pages.md) | 3 | Lesser faults of the pages, and `1.000` paid as 1.00 | Fixed |
+| [Z3201](Z3201-a-feed-beyond-the-cap-is-silent.md) | 2 | A feed beyond a gateway's cap gave no event and no error | Fixed |

@@ -1,6 +1,6 @@
 # U17: A `held` that is too large hides payments
 
-> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed,** by [withdrawing `held`](#the-end).
 
 ## How it showed
 
@@ -28,3 +28,10 @@ A subscriber that states a sum has every validator's log read from its cursor.
 In `gateway-rules/tests/gateway/feed.rs`, `a_sum_that_is_too_large_skips_no_receipt_that_is_still_kept`. `a_sum_that_is_too_large_hides_no_loss` is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since it is our choice that `held` is a sum, and a digest of the receipts could not be copied from a read.
+
+## The end
+
+On 2027-01-10 `held` was [withdrawn](../decisions/a-feed-is-proved-by-its-client.md), so no sum that a subscriber states can hide a gap at a gateway. The tests above went with it, and `pruned_history_is_reported_as_a_gap` is what remains.
+
+The SDKs had a twin: an opening balance that was too large disproved every gap. A proof now fails if more is said to be held than a quorum has credited. See `a_sum_that_is_too_large_disproves_no_gap`, and TypeScript's "is reported if what is held is overstated".
+An opening balance that is too large by no more than what was missed can still hide that much. An SDK has no copy of the genesis to check it with, so its documentation warns of this.

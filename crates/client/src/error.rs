@@ -192,6 +192,10 @@ pub enum Error {
     NoGateway,
     #[error("one feed follows from 1 to 1,024 accounts, not {0}")]
     FeedSize(usize),
+    #[error(
+        "no gateway has room for this feed's accounts; follow fewer, list more gateways, or get a token ({0})"
+    )]
+    NoRoomForFeed(Hint),
     #[error("no indexer is known; name one, or list it under `indexers` in peers.toml")]
     NoIndexer,
 
@@ -336,6 +340,7 @@ impl Error {
             | Self::NoIndexer
             | Self::Account(_)
             | Self::Phrase(_) => "invalid",
+            Self::NoRoomForFeed(_) => "too_large",
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::RecipientUnopened { .. } => "recipient_unopened",
             Self::Unspendable(_) => "unspendable",

@@ -119,8 +119,6 @@ pub enum Input {
         account: Address,
         cursor: Option<Cursor>,
     },
-    /// One that has just subscribed with a cursor says what it holds: its balance at the genesis, and each payment once.
-    Holds { ticket: Ticket, sum: u128 },
     /// A subscriber has much left to read, or has read it. While it is paused, no receipts are fetched for it.
     Pause { ticket: Ticket, is_paused: bool },
     /// A subscriber has gone.

@@ -116,7 +116,6 @@ impl Gateway {
                 account,
                 cursor,
             } => self.subscribe(now, client, ticket, vec![account], cursor),
-            Input::Holds { ticket, sum } => self.feed.state_sum(context.now, ticket, sum),
             Input::Pause { ticket, is_paused } => self.feed.pause(ticket, is_paused),
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
             Input::Reply(from, answer) => self.hear(from, answer.into_inner()),

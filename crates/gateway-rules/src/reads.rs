@@ -150,14 +150,14 @@ impl<Q: Kind> Reads<Q> {
         }
     }
 
-    /// Takes a validator's reply. If it is a new result, returns the audits that it answers, each with its counters and root.
+    /// Takes a validator's reply. If it is a new result, returns the audits that it answers.
     pub fn hear(
         &mut self,
         context: &mut Context,
         from: ValidatorId,
         id: RequestId,
         reply: Reply,
-    ) -> Vec<(AuditId, Vec<Q::Counters>, Digest)> {
+    ) -> Vec<AuditId> {
         let Some(open) = self.open.get_mut(&id).filter(|open| !open.is_late(context)) else {
             return Vec::new();
         };
@@ -170,11 +170,9 @@ impl<Q: Kind> Reads<Q> {
                     && answer.1.signer == from
                     && open.results.add(&open.read, answer)
                 {
-                    let answered = open.audits().filter_map(|(span, audit)| {
-                        let (counters, root) = open.results.answer(from, &open.spans[span].1)?;
-                        Some((audit, counters, root))
-                    });
-                    let audits = answered.collect();
+                    let answered = (open.audits())
+                        .filter(|(span, _)| open.results.has_answered(from, &open.spans[*span].1));
+                    let audits = answered.map(|(_, audit)| audit).collect();
                     let quorum = context.network.quorum();
                     if (open.results.whole()..=open.results.heard()).contains(&quorum) {
                         self.answer(context, id);

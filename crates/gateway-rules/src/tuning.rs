@@ -534,8 +534,8 @@ pub mod feed {
     /// the losses, and a subscriber that keeps changing gateways would otherwise gather them for ever.
     pub const AUDITED_HEARTBEAT_INTERVAL: Duration = Duration(500);
 
-    /// How long that lasts: time for a read, and then for a poll of each slow source. So it is also how long a gap may
-    /// wait for an audit, how long a new subscriber's holes get before it needs one, and the time between routine audits' reads.
+    /// How long that lasts: time for a read, and then for a poll of each slow source. So it is also how long a new
+    /// subscriber's holes get before it needs an audit.
     pub const QUICK_AUDIT: Duration = Duration(3_000);
 
     /// The most heartbeats in one step. A cursor names every validator, so with thousands of
@@ -576,9 +576,6 @@ pub mod feed {
     /// The most payments that are remembered as seen, for all subscribers together. One that is
     /// forgotten may be delivered again, which subscribers must expect anyway.
     pub const MAX_SEEN: usize = 1 << 20;
-
-    /// The same for payments that are kept with their slots and amounts, which takes four times the room.
-    pub const MAX_SUMMED: usize = MAX_SEEN / 4;
 
     /// Once this many bytes of one page have been copied, no further subscriber is served from it.
     pub const COPIED_PER_PAGE: usize = 4 << 20;

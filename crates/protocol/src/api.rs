@@ -209,15 +209,6 @@ pub struct PaymentEvent {
     /// Whether a missed payment cannot be ruled out, since validators no longer keep some stretch before this event.
     /// By itself this does not say that any was missed.
     pub gap: bool,
-    /// With a gap: validators' sums prove that payments of at least this much have not been shown. It is left out
-    /// if they prove no loss.
-    #[serde(with = "decimal", default, skip_serializing_if = "is_zero")]
-    #[schema(value_type = Amount, required = false)]
-    pub missing: u128,
-}
-
-fn is_zero(amount: &u128) -> bool {
-    *amount == 0
 }
 
 /// The accounts of one payment feed.

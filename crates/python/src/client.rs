@@ -181,8 +181,8 @@ fn parse_all(accounts: &[String]) -> PyResult<Vec<Address>> {
 pub struct Feed(Mutex<Payments>);
 
 impl Feed {
-    async fn event(&self) -> Paid {
-        self.0.lock().await.next().await.into()
+    async fn event(&self) -> Result<Paid, lantern_client::Error> {
+        self.0.lock().await.next_or_refusal().await.map(Paid::from)
     }
 }
 
@@ -193,13 +193,12 @@ impl Feed {
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Paid> {
-        wait(py, self.event())
+        wait(py, self.event())?.map_err(failed)
     }
 
     fn poll(&self, py: Python<'_>, timeout: f64) -> PyResult<Option<Paid>> {
         let time = duration(timeout)?;
-        wait(py, async {
-            tokio::time::timeout(time, self.event()).await.ok()
-        })
+        let event = wait(py, async { tokio::time::timeout(time, self.event()).await })?;
+        event.ok().transpose().map_err(failed)
     }
 }

@@ -182,6 +182,18 @@ def test_the_feed_resumes_from_its_cursor(wallet, client, shop):
             seen, cursor = [receipt.transfer for receipt in paid.receipts], paid.cursor
 
 
+def test_a_feed_beyond_the_gateways_room_raises(client):
+    """Bug Z3201."""
+    accounts = [address_of(generate_phrase()) for _ in range(1024)]
+    feeds = []
+    with pytest.raises(errors.LanternError, match="no gateway has room") as refusal:
+        for _ in range(98):
+            feeds.append(client.payments(accounts))
+            assert feeds[-1].poll(120) is not None
+    assert refusal.value.code == "too_large"
+    feeds.clear()
+
+
 def test_a_wallet_pays_in_a_new_lane_after_a_thaw(wallet, client, shop):
     wallet.thaw(after_lost_device=True)
     assert wallet.pay(shop, 5, id="a").transfer.sequence >= 2**40

@@ -25,6 +25,8 @@ const MESSAGES = {
   depth_costs_more: "That depth costs more than was agreed. Nothing was paid.",
   unreachable: "The network cannot be reached. Nothing was lost. Check your connection, then try again.",
   no_history: "The indexer cannot be reached, or is busy. Try again in a moment.",
+  too_large:
+    "No gateway has room for this feed's accounts. Follow fewer, list more gateways, or get a token.",
   not_found: "No gateway has this receipt. It may not exist yet, or may no longer be kept.",
   pending:
     "This payment is not confirmed yet, but it can still go through, so do not pay again. Only this " +

@@ -1,7 +1,6 @@
-// Checking a gateway's gap before the subscriber is told of it.
+// Proving that a subscriber lacks no payment. Nothing else does: a gateway says only that a stretch was pruned.
 //
-// A gateway does not know what its subscriber holds, so its gap says only that it cannot prove that nothing was missed.
-// The subscriber can. An honest witness of a quorum read has credited every payment that was certified before the read.
+// The subscriber must know all that it holds. An honest witness of a quorum read has credited every payment that was certified before the read.
 // If the payments that it counted, of those held, come to all that it has credited, then none is lacking. Of any f + 1
 // witnesses one is honest. Payments keep arriving during a read, so witnesses are asked which of the new ones they counted.
 
@@ -43,6 +42,8 @@ export interface Verdict {
   missing: bigint;
   release: () => void;
 }
+
+type OnRead = (credited: bigint) => void;
 
 interface CreditsQuery {
   roots: Hex[];
@@ -121,6 +122,18 @@ export class Gaps {
     return this.#open[0];
   }
 
+  /** Whether it is known what the subscriber holds. */
+  get isKnown(): boolean {
+    return this.#held !== undefined;
+  }
+
+  /** Whether the subscriber soon holds every payment that was certified before this call. `onRead` is told what the first read proves. */
+  lacksNothing(signal: AbortSignal, onRead: OnRead = () => {}): Promise<boolean> {
+    const prove = (inner: AbortSignal) =>
+      this.#accounts.size > 1 ? this.#proveMany(inner, onRead) : this.#prove(inner, onRead);
+    return within(PATIENCE_MS, signal, prove).catch(() => false);
+  }
+
   /** Counts payments that the subscriber holds. They may be repeats. */
   add(transfers: Iterable<Transfer>): void {
     for (const it of transfers)
@@ -148,9 +161,9 @@ export class Gaps {
         await new Promise<void>((resolve) => (this.#wake = resolve));
         continue;
       }
-      const prove = (inner: AbortSignal) =>
-        this.#accounts.size > 1 ? this.#proveMany(inner) : this.#prove(inner);
-      const isProved = await within(PATIENCE_MS, signal, prove).catch(() => false);
+      const isProved = await this.lacksNothing(signal, (credited) => {
+        [this.#credited, this.#readAt] = [credited, performance.now()];
+      });
       if (!isProved && this.#missing() > 0n)
         await sleep(Math.max(this.#readAt + PATIENCE_MS - performance.now(), 0), signal);
       const missing = isProved ? 0n : await this.#missingOnceQuiet(signal);
@@ -181,7 +194,7 @@ export class Gaps {
    * The proof for many accounts. A decided read counts all that was held before it began. What it shows beyond that is the
    * account's opening balance, any payment that was missed, and any that is on its way. So each account needs one quiet read.
    */
-  async #proveMany(signal: AbortSignal): Promise<boolean> {
+  async #proveMany(signal: AbortSignal, onRead: OnRead): Promise<boolean> {
     const accounts = [...this.#accounts];
     const least = new Map<Address, bigint>();
     for (let reads = 0; this.#held && !signal.aborted; await sleep(5 * POLL_MS, signal)) {
@@ -194,10 +207,7 @@ export class Gaps {
         return verifyManyRead(this.#network, query, proof);
       };
       const readings = await this.#gateways.first(PATIENCE_MS, read, signal);
-      if (reads++ === 0) {
-        this.#credited = readings.reduce((sum, { credited }) => sum + credited, 0n);
-        this.#readAt = performance.now();
-      }
+      if (reads++ === 0) onRead(readings.reduce((sum, { credited }) => sum + credited, 0n));
       for (const [at, account] of accounts.entries()) {
         const { credited, undecided } = readings[at]!;
         const beyond = credited - (before.get(account) ?? 0n);
@@ -205,13 +215,13 @@ export class Gaps {
           least.set(account, beyond);
       }
       const total = [...least.values()].reduce((sum, it) => sum + it, 0n);
-      if (least.size === accounts.length && total <= this.#opening) return true;
+      if (least.size === accounts.length && total <= this.#opening) return total === this.#opening;
     }
     return false;
   }
 
   /** Whether the subscriber comes to hold every payment that was certified before this call. */
-  async #prove(signal: AbortSignal): Promise<boolean> {
+  async #prove(signal: AbortSignal, onRead: OnRead): Promise<boolean> {
     const held = this.#held;
     if (!held) return false;
     const before = [...held.values()];
@@ -224,12 +234,14 @@ export class Gaps {
       );
     const witnesses = await this.#gateways.first(PATIENCE_MS, read, signal);
     const credits = witnesses.map(({ credited }) => credited).sort((a, b) => Number(a - b));
-    this.#credited = credits[credits.length >> 1]!;
-    this.#readAt = performance.now();
+    const proved = credits[credits.length >> 1]!;
+    onRead(proved);
 
     // An undecided read may have left out even a payment that was held before it began.
     const sure = witnesses.some(({ undecided }) => undecided) ? [] : before;
     const base = sure.reduce((sum, { amount }) => sum + BigInt(amount), this.#opening);
+    // The subscriber has overstated what it holds, and the excess would hide a payment.
+    if (base > proved) return false;
     const counted = new Map(witnesses.map(({ signer }) => [signer, new Set<Transfer>()]));
     const isExact = ({ signer, credited }: Witnessed) =>
       credited <= [...counted.get(signer)!].reduce((sum, { amount }) => sum + BigInt(amount), base);

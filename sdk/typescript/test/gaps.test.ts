@@ -67,6 +67,10 @@ describe("a gateway's gap", { concurrency: true }, () => {
       false,
     ],
     "is reported after a restart, if what is held is not given": [{ options: () => ({ cursor: "1" }) }, true],
+    "is reported if what is held is overstated (U17)": [
+      { hidden: 1, options: () => ({ cursor: "oldest", holding: { opening: 11n, transfers: [] } }) },
+      true,
+    ],
     "is reported if a payment was missed": [{ hidden: 1 }, true],
     "is reported though a later payment has the missed one's size": [{ hidden: 1, third: "after" }, true],
     "is reported though a held payment is shown again": [
@@ -178,4 +182,45 @@ describe("a subscriber whose witness has no place", { concurrency: true }, () =>
         if (gap || (!isHidden && reads.mock.callCount() > 0)) return assert.equal(gap, isHidden);
       assert.fail("it relies on its lead");
     });
+});
+
+describe("of five gateways, a subscriber follows", { concurrency: true }, () => {
+  for (const [name, cursor, expected] of [
+    ["two while it proves that it lacks nothing", "oldest", 2],
+    ["all if it is not known what it holds", "0", 5],
+  ] as const)
+    test(name, async (t) => {
+      const ledger = new Ledger();
+      ledger.submit(
+        signTransfer(network, alice, { ...order(5), amount: "5", sender: alice.address, sequence: 0 }),
+      );
+      const opened = new Set<number>();
+      const note = (index: number) =>
+        gateway(t, ledger, (it) => {
+          if (it.bundles) opened.add(index);
+          return it;
+        });
+      const urls = await Promise.all([0, 1, 2, 3, 4].map(note));
+      const stop = new AbortController();
+      const feed = new Client(network, urls).subscribe(carol.address, { cursor, signal: stop.signal });
+      const reading = (async () => {
+        for await (const { gap } of feed) assert.ok(!gap);
+      })();
+      while (opened.size < expected) await sleep(100);
+      // Any more would have been opened together with the last of those.
+      await sleep(1000);
+      stop.abort();
+      await reading;
+      assert.equal(opened.size, expected);
+    });
+});
+
+test("a list that no gateway has room for is an error (Z3201)", async (t) => {
+  const full = () => serve(t, async (_, response) => response.writeHead(413).end());
+  const client = new Client(network, [await full(), await full()]);
+  const feed = client.subscribe([carol.address, alice.address], { signal: AbortSignal.timeout(60_000) });
+  const read = async () => {
+    for await (const { receipts } of feed) assert.deepEqual(receipts, []);
+  };
+  await assert.rejects(read, { code: "too_large" });
 });

@@ -48,10 +48,6 @@ async fn bad_input_gets_a_problem_and_a_resend_gets_a_receipt() {
             format!("/v1/accounts/{bob}/payments?cursor=99.0.0"),
             (400, Code::Invalid),
         ),
-        (
-            format!("/v1/accounts/{bob}/payments?cursor=oldest&held=1.5"),
-            (400, Code::Invalid),
-        ),
     ] {
         assert_eq!(
             problem(http.get(url(&net, 0, &path))).await,

@@ -10,7 +10,7 @@ use super::{
 use crate::Hint;
 use lantern_protocol::{
     Address, Bundle, Network, Transfer, Verified, Verify as _,
-    api::{Followed, PaymentEvent},
+    api::{Code, Followed, PaymentEvent},
 };
 use reqwest::{Response, StatusCode};
 use std::{
@@ -27,7 +27,7 @@ pub struct Paid {
     pub bundles: Vec<Verified<Bundle>>,
     /// Where to resume, once the receipts are stored.
     pub cursor: String,
-    /// Whether a missed payment cannot be ruled out: a gateway says that some are no longer kept, or is too full to check on another, and it could not be
+    /// Whether a missed payment cannot be ruled out: a gateway says that some are no longer kept, or is too full to check on another or to follow this list, and it could not be
     /// proved that the subscriber [holds](crate::Payments::holding) them all. By itself this does not say that any was missed.
     pub gap: bool,
     /// With a gap: a quorum read proves that the subscriber lacks payments of at least this much. It is zero if no loss is
@@ -99,18 +99,24 @@ impl Feed {
         self.arriving = None;
     }
 
-    /// The next event, unless every gateway fails in turn. Cancelling this loses nothing.
+    /// The next event, unless every gateway fails in turn. The hint says `too_large` only if each did. Cancelling this loses nothing.
     pub async fn next(&mut self) -> Result<Paid, Hint> {
         // The gateway in use gets a second chance, since a long-lived connection can break innocently.
         let mut chances = self.client.gateways.len() + usize::from(self.events.is_some());
         self.rest = SILENCE;
+        let mut other_reason = None;
         loop {
             let Miss { hint, retry, .. } = match self.receive().await {
                 Ok(paid) => return Ok(paid),
                 Err(miss) => miss,
             };
             if chances <= self.client.gateways.len() {
-                self.rest = self.rest.min(retry.unwrap_or_default());
+                let is_too_large = hint.code == Some(Code::TooLarge);
+                let asked = retry.or(is_too_large.then_some(SILENCE));
+                self.rest = self.rest.min(asked.unwrap_or_default());
+                if !is_too_large {
+                    other_reason = Some(hint.clone());
+                }
             }
             self.move_to(self.gateway + 1);
             chances -= 1;
@@ -119,7 +125,7 @@ impl Feed {
                     self.rest = self.rest.min(self.longest_rest);
                     self.longest_rest = self.longest_rest.max(2 * self.rest);
                 }
-                return Err(hint);
+                return Err(other_reason.unwrap_or(hint));
             }
         }
     }
@@ -144,7 +150,6 @@ impl Feed {
                     bundles,
                     cursor,
                     gap,
-                    ..
                 } = events.next(gateway).await?;
                 if !is_cursor(&cursor, network) {
                     return Err(gateway.lied("its cursor is not one"));
@@ -153,7 +158,6 @@ impl Feed {
                     bundles: Vec::new(),
                     cursor,
                     gap,
-                    // The gateway's figure is only its word.
                     missing: 0,
                 };
                 none.insert((paid, bundles.into_iter()))
@@ -227,7 +231,9 @@ impl Events {
             gateway.send(request, StatusCode::OK)
         };
         let response = match open(cursor).await {
-            Err(miss) if miss.retry.is_none() => open(OLDEST).await?,
+            Err(miss) if miss.retry.is_none() && miss.hint.code != Some(Code::TooLarge) => {
+                open(OLDEST).await?
+            }
             response => response?,
         };
         Ok(Self {

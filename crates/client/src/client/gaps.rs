@@ -1,11 +1,10 @@
-//! Checking a gateway's gap before the subscriber is told of it.
+//! Proving that a subscriber lacks no payment. Nothing else does: a gateway says only that a stretch was pruned.
 //!
-//! A gateway does not know what its subscriber holds, so its gap says only that it cannot prove that nothing was missed.
-//! The subscriber can, if it knows the sum of all that it holds. Until then the cursor stays before the gap, so that a
-//! subscriber which stops meanwhile is told of it again.
+//! The subscriber must know the sum of all that it holds. A gateway's gap is checked so before the subscriber is told of it.
+//! Until then the cursor stays before the gap, so that a subscriber which stops meanwhile is told of it again.
 
 use super::Client;
-use futures_util::{FutureExt as _, future::BoxFuture};
+use futures_util::future::BoxFuture;
 use lantern_protocol::{Address, Slot, Transfer};
 use std::{
     collections::{HashMap, HashSet},
@@ -62,6 +61,32 @@ impl Held {
     }
 }
 
+/// What it takes to prove that a subscriber lacks nothing.
+#[derive(Clone)]
+pub(super) struct Prover {
+    client: Client,
+    accounts: Arc<[Address]>,
+    held: Arc<Mutex<Held>>,
+}
+
+impl Prover {
+    /// Whether the subscriber soon holds every payment that was certified before this call.
+    pub async fn lacks_nothing(self) -> bool {
+        self.prove(|_| {}).await
+    }
+
+    /// The same. `on_read` is told what the first read proves the accounts to have been credited.
+    async fn prove(&self, on_read: impl FnOnce(u128)) -> bool {
+        let proof = async {
+            match self.accounts[..] {
+                [account] => prove(&self.client, account, &self.held, on_read).await,
+                _ => prove_many(&self.client, &self.accounts, &self.held, on_read).await,
+            }
+        };
+        timeout(PATIENCE, proof).await == Ok(true)
+    }
+}
+
 /// A proof that is under way.
 struct Proof {
     /// How much is proved missing, unless the gap is disproved.
@@ -114,29 +139,37 @@ impl Gaps {
         self.held.take_if(|_| is_full);
     }
 
+    /// There is none if what the subscriber holds is not known.
+    pub fn prover(&self, client: &Client, accounts: &Arc<[Address]>) -> Option<Prover> {
+        Some(Prover {
+            held: self.held.clone()?,
+            client: client.clone(),
+            accounts: accounts.clone(),
+        })
+    }
+
     /// Takes on a gap that came after `cursor`, if it can be checked. Says whether it did.
-    pub fn check(&mut self, client: &Client, accounts: &[Address], cursor: String) -> bool {
-        let Some(held) = self.held.clone() else {
+    pub fn check(&mut self, client: &Client, accounts: &Arc<[Address]>, cursor: String) -> bool {
+        let Some(prover) = self.prover(client, accounts) else {
             return false;
         };
         if self.proof.is_some() {
             self.next.get_or_insert(cursor);
             return true;
         }
-        let proof = match accounts {
-            &[account] => prove(client.clone(), account, held.clone()).boxed(),
-            _ => prove_many(client.clone(), accounts.into(), held.clone()).boxed(),
-        };
-        let proof = timeout(PATIENCE, proof);
         let outcome = Box::pin(async move {
-            if proof.await == Ok(true) {
+            let held = &prover.held;
+            if prover
+                .prove(|credited| lock(held).on_first_read(credited))
+                .await
+            {
                 return None;
             }
-            let due = lock(&held).due;
-            if let Some(due) = due.filter(|_| lock(&held).missing() > 0) {
+            let due = lock(held).due;
+            if let Some(due) = due.filter(|_| lock(held).missing() > 0) {
                 sleep_until(due).await;
             }
-            Some(missing_once_quiet(&held).await)
+            Some(missing_once_quiet(held).await)
         });
         self.proof = Some(Proof { outcome, cursor });
         true
@@ -148,7 +181,7 @@ impl Gaps {
     }
 
     /// Waits for a check to end, and if a gap must be reported, says how much is proved missing. Cancelling this loses nothing.
-    pub async fn checked(&mut self, client: &Client, accounts: &[Address]) -> Option<u128> {
+    pub async fn checked(&mut self, client: &Client, accounts: &Arc<[Address]>) -> Option<u128> {
         let Some(proof) = &mut self.proof else {
             return pending().await;
         };
@@ -178,23 +211,32 @@ async fn missing_once_quiet(held: &Mutex<Held>) -> u128 {
 }
 
 /// Whether `held` comes to hold every payment that was certified before this call.
-async fn prove(client: Client, account: Address, held: Arc<Mutex<Held>>) -> bool {
-    let before = lock(&held).payments.len();
+async fn prove(
+    client: &Client,
+    account: Address,
+    held: &Mutex<Held>,
+    on_read: impl FnOnce(u128),
+) -> bool {
+    let before = lock(held).payments.len();
     let Ok(mut reckoning) = client.reckon(account).await else {
         return false;
     };
-    lock(&held).on_first_read(reckoning.balance.counters.credited);
+    on_read(reckoning.balance.counters.credited);
     let is_flagged = reckoning.balance.counters.undecided;
     let mut asked = if is_flagged { 0 } else { before };
     let sure = {
-        let held = lock(&held);
+        let held = lock(held);
         let amounts = held.payments[..asked].iter().map(|it| u128::from(it.1));
         amounts.fold(held.opening.unwrap_or(0), u128::saturating_add)
     };
+    if sure > reckoning.balance.counters.credited {
+        // The subscriber has overstated what it holds, and the excess would hide a payment.
+        return false;
+    }
 
     let mut unsure = Vec::new();
     while reckoning.lack(sure, &unsure).at_most > 0 {
-        let new = lock(&held).payments[asked..].to_vec();
+        let new = lock(held).payments[asked..].to_vec();
         let slots: Vec<_> = new.iter().map(|&(slot, _)| slot).collect();
         if !new.is_empty() && client.place(&mut reckoning, &slots).await {
             asked += new.len();
@@ -208,17 +250,22 @@ async fn prove(client: Client, account: Address, held: Arc<Mutex<Held>>) -> bool
 
 /// The same for many accounts. A decided read counts all that was held before it began. What it shows beyond that is the
 /// account's opening balance, any payment that was missed, and any that is on its way. So each account needs one quiet read.
-async fn prove_many(client: Client, accounts: Vec<Address>, held: Arc<Mutex<Held>>) -> bool {
+async fn prove_many(
+    client: &Client,
+    accounts: &[Address],
+    held: &Mutex<Held>,
+    on_read: impl FnOnce(u128),
+) -> bool {
     let mut beyond = vec![u128::MAX; accounts.len()];
-    let opening = lock(&held).opening.unwrap_or(0);
-    let mut is_first = true;
+    let opening = lock(held).opening.unwrap_or(0);
+    let mut on_read = Some(on_read);
     loop {
-        let before = lock(&held).sums.clone();
-        let Ok(balances) = client.read_many(&accounts).await else {
+        let before = lock(held).sums.clone();
+        let Ok(balances) = client.read_many(accounts).await else {
             return false;
         };
-        if std::mem::take(&mut is_first) {
-            lock(&held).on_first_read(balances.iter().map(|it| it.counters.credited).sum());
+        if let Some(on_read) = on_read.take() {
+            on_read(balances.iter().map(|it| it.counters.credited).sum());
         }
         for ((account, balance), least) in accounts.iter().zip(balances).zip(&mut beyond) {
             if !balance.counters.undecided {
@@ -226,8 +273,9 @@ async fn prove_many(client: Client, accounts: Vec<Address>, held: Arc<Mutex<Held
                 *least = balance.counters.credited.saturating_sub(sum).min(*least);
             }
         }
-        if beyond.iter().copied().fold(0, u128::saturating_add) <= opening {
-            return true;
+        let total = beyond.iter().copied().fold(0, u128::saturating_add);
+        if total <= opening {
+            return total == opening;
         }
         sleep(5 * POLL).await;
     }

@@ -620,7 +620,6 @@ async fn payments(
         bundles,
         cursor: format!("{:?}", fake.manner),
         gap: false,
-        missing: 0,
     };
     format!(
         ": hello\n\ndata: {}\n\n",

@@ -1,11 +1,16 @@
-//! A payment that is on its way is not called missing (Z800).
+//! What a subscriber proves of its feed. A payment that is on its way is not called missing (Z800).
 
 use crate::fake::{Fake, key};
-use axum::{Json, Router, body::Body, routing::post};
+use axum::{Json, Router, body::Body, extract::Request, middleware::map_request, routing::post};
 use futures_util::{StreamExt as _, stream};
-use lantern_client::{Client, Payments};
+use lantern_client::{Client, Payments, gateway_rank};
 use lantern_protocol::{api::PaymentEvent, *};
-use std::{convert::Infallible, time::Duration};
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    future::{Ready, ready},
+    time::Duration,
+};
 use tokio::{sync::watch, time::sleep};
 
 /// A subscription that begins with a gap. `read` gives its first account's counters. It can raise the number of
@@ -14,11 +19,32 @@ async fn subscribe<F: Future<Output = Counters> + Send>(
     cursor: Option<&str>,
     read: impl Fn(watch::Sender<u64>) -> F + Clone + Send + Sync + 'static,
 ) -> Payments {
+    follow(&[serve(feed_router(0, read)).await], cursor)
+}
+
+fn follow(urls: &[String], cursor: Option<&str>) -> Payments {
+    let client = Client::new(Fake::new().network, urls).unwrap();
+    let accounts = [8, 9].map(|it| key(it).address());
+    (client.payments_to_many(&accounts, cursor.map(Into::into))).unwrap()
+}
+
+async fn serve(router: Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.43.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+/// Such a gateway, whose feed shows so many payments at `first`, or else a gap.
+fn feed_router<F: Future<Output = Counters> + Send>(
+    first: u64,
+    read: impl Fn(watch::Sender<u64>) -> F + Clone + Send + Sync + 'static,
+) -> Router {
     let fake = Fake::new();
     let (network, accounts) = (fake.network.clone(), [8, 9].map(|it| key(it).address()));
     let (shown, changes) = watch::channel(0);
 
-    let signers = network.clone();
+    let signers = network;
     let answer = move |Json(query): Json<ManyQuery>| async move {
         let paid = read(shown).await;
         let of = |it: &Address| [Counters::default(), paid][usize::from(*it == accounts[0])];
@@ -53,7 +79,6 @@ async fn subscribe<F: Future<Output = Counters> + Send>(
             bundles: (0..count).map(|it| fake.bundle(payment(it))).collect(),
             cursor: "Honest".into(),
             gap: count == 0,
-            missing: 0,
         };
         let json = serde_json::to_string(&event).unwrap();
         Ok::<_, Infallible>(format!("data: {json}\n\n"))
@@ -64,20 +89,12 @@ async fn subscribe<F: Future<Output = Counters> + Send>(
             let count = *changes.borrow();
             Some((count, changes))
         });
-        Body::from_stream(stream::iter([0]).chain(later).map(event))
+        Body::from_stream(stream::iter([first]).chain(later).map(event))
     };
 
-    let router = Router::new()
+    Router::new()
         .route("/v1/reads/many", post(answer))
-        .route("/v1/payments", post(feed));
-    let listener = tokio::net::TcpListener::bind("127.43.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, router).into_future());
-
-    let client = Client::new(network, &[url]).unwrap();
-    client
-        .payments_to_many(&accounts, cursor.map(Into::into))
-        .unwrap()
+        .route("/v1/payments", post(feed))
 }
 
 /// What a subscriber is said to lack after a gap.
@@ -193,4 +210,90 @@ async fn a_subscriber_whose_witness_has_no_place_is_told_of_a_gap() {
     let mut payments = client.payments(key(8).address(), None);
     let gap = async { while !payments.next().await.gap {} };
     (tokio::time::timeout(Duration::from_secs(60), gap).await).expect("it relies on its lead");
+}
+
+fn credited(credited: u128) -> impl Fn(watch::Sender<u64>) -> Ready<Counters> + Clone {
+    move |_| {
+        ready(Counters {
+            credited,
+            ..Counters::default()
+        })
+    }
+}
+
+/// Bug U17. The gateway's gap may hide a payment that is smaller than the excess.
+#[tokio::test]
+async fn a_sum_that_is_too_large_disproves_no_gap() {
+    let mut payments = subscribe(None, credited(3)).await.holding(7, []);
+    loop {
+        let paid = payments.try_next().await.unwrap();
+        assert!(paid.gap || paid.cursor == "oldest", "the gap was dropped");
+        if paid.gap {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_subscriber_follows_two_of_five_gateways_unless_it_cannot_prove_that_it_lacks_nothing() {
+    let followed = async |cursor, expected| {
+        let opened = watch::Sender::new(BTreeSet::new());
+        let mut urls = Vec::new();
+        for index in 0..5 {
+            let opened = opened.clone();
+            let note = move |request: Request| {
+                if request.uri().path() == "/v1/payments" {
+                    opened.send_modify(|all| _ = all.insert(index));
+                }
+                ready(request)
+            };
+            urls.push(serve(feed_router(1, credited(1)).layer(map_request(note))).await);
+        }
+        let mut payments = follow(&urls, cursor);
+        let mut seen = opened.subscribe();
+        // Any more would have been opened together with the last of those.
+        let enough = async {
+            drop(seen.wait_for(|all| all.len() >= expected).await);
+            sleep(Duration::from_secs(1)).await;
+        };
+        tokio::select! {
+            () = enough => opened.borrow().len(),
+            () = async { loop { payments.next().await; } } => unreachable!(),
+        }
+    };
+    let counts = tokio::join!(followed(None, 2), followed(Some("7"), 5));
+    assert_eq!(counts, (2, 5));
+}
+
+#[tokio::test]
+async fn a_payment_that_the_few_hide_comes_from_another_gateway() {
+    let mut urls = Vec::new();
+    for shown in [1, 1, 1, 2] {
+        urls.push(serve(feed_router(shown, credited(2))).await);
+    }
+    // The honest gateway must rank last.
+    let rank = |url: &String| gateway_rank(key(8).address().min(key(9).address()), url);
+    while urls[1..3].iter().any(|it| rank(it) > rank(&urls[3])) {
+        urls[3] = serve(feed_router(2, credited(2))).await;
+    }
+    let mut payments = follow(&urls, None);
+    let hidden = async { while !(payments.next().await.transfers()).any(|it| it.sequence == 1) {} };
+    (tokio::time::timeout(Duration::from_secs(120), hidden).await).expect("it stayed hidden");
+}
+
+/// Bug Z3201.
+#[tokio::test]
+async fn a_list_that_no_gateway_has_room_for_is_refused_and_one_with_room_is_enough() {
+    let full = Router::new().fallback(async || {
+        let problem = r#"{"code": "too_large", "status": 413, "title": "", "detail": "", "next": "", "retry": false}"#;
+        (axum::http::StatusCode::PAYLOAD_TOO_LARGE, problem)
+    });
+    let mut urls = vec![serve(full.clone()).await, serve(full).await];
+    let refusal = follow(&urls, None).next_or_refusal().await.unwrap_err();
+    assert_eq!(refusal.code(), "too_large");
+    assert!(follow(&urls, None).next().await.gap);
+
+    urls.push(serve(feed_router(1, credited(1))).await);
+    let paid = follow(&urls, None).next_or_refusal().await.unwrap();
+    assert_eq!(paid.transfers().count(), 1);
 }

@@ -16,10 +16,9 @@
 //! - A subscriber is told of a **gap** once one payment could lie in its losses at a quorum of sources. A payment is
 //!   missed only if every honest validator has lost it. The honest validators make a quorum by
 //!   themselves, and the `f` Byzantine ones do not, so those can neither hide a gap nor invent one.
-//!   It means only "unproved", unless sums show an amount to be *missing*. The subscriber knows what it holds, and may yet prove that it lacks nothing.
+//!   It does not say that any payment was there. Only the subscriber knows what it holds, and so can prove that.
 //! - An **audit** shows that it has missed nothing, and then its holes and losses are dropped. That
 //!   is a quorum read of its accounts, for which `f + 1` validators [vouch](vouches). No clock is trusted.
-//!   One that has a loss can vouch by its [sums], so a gap waits for an audit if any are known.
 //!
 //! A gap ends the losses, so those who pruned can vouch again. But another may still keep what they lost. So after a gap each
 //! feed is *needed* until it has been read, and the cursor says so: no audit drops its holes.
@@ -32,7 +31,6 @@ mod holes;
 mod room;
 mod source;
 mod subscriber;
-mod sums;
 mod vouches;
 
 use super::{
@@ -51,7 +49,6 @@ use room::Room;
 use source::FeedSource;
 use std::collections::{BTreeMap, BTreeSet};
 use subscriber::Subscribers;
-use sums::Inquiries;
 
 #[derive(Default)]
 pub struct Feed {
@@ -65,10 +62,6 @@ pub struct Feed {
     fast: Vec<ValidatorId>,
     /// When each subscriber is next sent its cursor.
     heartbeats: BTreeSet<(Instant, Ticket)>,
-    /// Who waits for a routine audit, and since when.
-    routine: BTreeSet<(Instant, Ticket)>,
-    next_routine: Instant,
-    inquiries: Inquiries,
     /// The slow source whose backlog was read last.
     last_backlog: usize,
     next_step: Instant,
@@ -83,7 +76,6 @@ impl Feed {
         self.sources
             .get(usize::from(from))
             .is_some_and(|source| source.awaits(id))
-            || self.inquiries.awaits(from, id)
     }
 
     pub fn subscribe(
@@ -134,24 +126,15 @@ impl Feed {
             if self.room.fits(client, has_token(&client), accounts) {
                 return Ok(());
             }
-            let heaviest = self
-                .room
-                .heaviest(client, accounts, has_token)
-                .ok_or(Code::Overloaded)?;
-            let ticket = self
-                .subscribers
-                .longest_list(heaviest)
-                .ok_or(Code::Overloaded)?;
+            let heaviest = self.room.heaviest(client, accounts, has_token);
+            let longest = heaviest.and_then(|it| self.subscribers.longest_list(it));
+            // A list that does not fit will not in a moment either, so its subscriber is not told to wait.
+            let ticket = longest.ok_or(match accounts {
+                1 => Code::Overloaded,
+                _ => Code::TooLarge,
+            })?;
             self.unsubscribe(ticket);
             context.answer(ticket, Err(Code::Overloaded.into()));
-        }
-    }
-
-    /// The sum may be wrong, so it excuses only losses. What validators still keep is read all the same.
-    pub fn state_sum(&mut self, now: Instant, ticket: Ticket, sum: u128) {
-        if let Some(subscriber) = self.subscribers.get_mut(ticket) {
-            subscriber.sums.stated = Some(sum);
-            (self.sources.iter_mut()).for_each(|source| source.need(now, ticket));
         }
     }
 
@@ -175,28 +158,16 @@ impl Feed {
         }
         if self.subscribers.len() + self.waiting.len() == 0 {
             self.sources.clear();
-            self.routine.clear();
-            self.inquiries = Inquiries::default();
         }
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
-        if self.inquiries.awaits(from, id) {
-            if let Some(inquiry) = self.inquiries.hear(context, id, reply)
-                && let Some(subscriber) = self.subscribers.under_audit(inquiry.audit)
-            {
-                subscriber.vouch(from, inquiry.later);
-            }
-            return;
-        }
-
         let is_fast = self.fast.contains(&from);
         let source = &mut self.sources[usize::from(from)];
         let news = source.hear(context.now, is_fast, &mut self.subscribers, id, reply);
         source.fetch_due(context, &self.subscribers);
 
         for (ticket, bundles) in news {
-            self.subscribers.note_shown(context.now, ticket, &bundles);
             self.emit(context, ticket, bundles);
         }
     }
@@ -229,7 +200,7 @@ impl Feed {
             }
         }
         for ticket in with_new_losses {
-            if self.is_gap_due(context, ticket) {
+            if self.has_gap(context, ticket) {
                 self.emit(context, ticket, Vec::new());
             } else {
                 self.hasten_heartbeat(ticket, context.now + tuning::STEP);
@@ -249,8 +220,6 @@ impl Feed {
             self.audit(context, reads, ticket);
             self.heartbeat(context, ticket);
         }
-        self.audit_routinely(context, reads);
-        self.inquiries.expire(context.now);
         self.refuse_overdue(context);
     }
 
@@ -356,8 +325,8 @@ impl Feed {
             .subscribers
             .get_mut(ticket)
             .expect("only a subscriber has a heartbeat");
-        let is_judged_soon = subscriber.suspected.is_some()
-            || (subscriber.audited).is_some_and(|at| context.now < at + tuning::QUICK_AUDIT);
+        let is_judged_soon =
+            (subscriber.audited).is_some_and(|at| context.now < at + tuning::QUICK_AUDIT);
         let interval = if is_judged_soon {
             tuning::AUDITED_HEARTBEAT_INTERVAL
         } else {
@@ -365,7 +334,6 @@ impl Feed {
         };
         subscriber.next_heartbeat = context.now + interval;
         self.heartbeats.insert((subscriber.next_heartbeat, ticket));
-        self.plan_routine(ticket);
         self.emit(context, ticket, Vec::new());
     }
 
@@ -379,14 +347,8 @@ impl Feed {
     }
 
     fn emit(&mut self, context: &mut Context, ticket: Ticket, bundles: Vec<Bundle>) {
-        let gap = self.is_gap_due(context, ticket);
-        let missing = if gap {
-            self.missing(context, ticket)
-        } else {
-            0
-        };
-        if gap && let Some(subscriber) = self.subscribers.get_mut(ticket) {
-            subscriber.suspected = None;
+        let gap = self.has_gap(context, ticket);
+        if gap {
             for source in &mut self.sources {
                 source.accept_loss(ticket);
                 source.need(context.now, ticket);
@@ -408,7 +370,6 @@ impl Feed {
             bundles,
             cursor: cursor.to_string(),
             gap,
-            missing,
         };
         context
             .effects

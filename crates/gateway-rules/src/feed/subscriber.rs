@@ -4,13 +4,10 @@
 //! megabyte long. So the work that one page causes is bounded here. Whoever it leaves out keeps its hole, and is
 //! served by a later page.
 
-use super::{
-    sums::{Sum, Sums},
-    vouches::Vouches,
-};
-use crate::{Client, Ticket, context::Context, reads::AuditId, tuning::feed as tuning};
+use super::vouches::Vouches;
+use crate::{Client, Ticket, context::Context, tuning::feed as tuning};
 use lantern_protocol::{
-    Address, Bundle, CreditsQuery, Inclusion, ValidatorId,
+    Address, Bundle, Inclusion, ValidatorId,
     wire::{MAX_WATCHED, Notice, Notices},
 };
 use lantern_safety::Instant;
@@ -23,30 +20,20 @@ pub struct Audit {
     pub started: Instant,
     /// Whether a new loss came before it. More pages may yet tell of that loss, which this audit then does not cover.
     pub follows_new_loss: bool,
-    /// Whether `f + 1` have vouched. The others still may, which renews their sums.
+    /// Whether `f + 1` have vouched.
     pub has_passed: bool,
-    /// Who has answered it, and has yet to vouch.
-    pub answered: BTreeMap<ValidatorId, Answer>,
-}
-
-pub struct Answer {
-    pub at: Instant,
-    pub sum: Sum,
-    /// Whether the validator has been asked which payments it counted.
-    pub is_questioned: bool,
+    /// Who has answered it and has yet to vouch, each with when.
+    pub answered: BTreeMap<ValidatorId, Instant>,
 }
 
 pub struct Subscriber {
-    /// Each once. Its sums are of them all together.
+    /// Each once.
     pub accounts: Vec<Address>,
     pub started: Instant,
     pub next_heartbeat: Instant,
     pub audit: Option<Audit>,
     pub vouches: Vouches,
-    pub sums: Sums,
-    /// Since when a gap has been held back.
-    pub suspected: Option<Instant>,
-    /// When its latest audit began, routine ones apart.
+    /// When its latest audit began.
     pub audited: Option<Instant>,
     /// Whether its next audit should not wait for the usual time.
     pub needs_audit: bool,
@@ -61,14 +48,6 @@ pub struct Subscriber {
 }
 
 impl Subscriber {
-    /// It lacks none of the payments in this answer to its audit.
-    pub fn vouch(&mut self, validator: ValidatorId, sum: Sum) {
-        let audit = self.audit.as_mut().expect("only an audit is answered");
-        audit.answered.remove(&validator);
-        self.vouches.add(validator, audit.started);
-        self.sums.set_base(validator, audit.started, sum);
-    }
-
     fn has_seen(&self, name: u128) -> bool {
         self.seen.contains(&name) || self.seen_earlier.contains(&name)
     }
@@ -126,23 +105,6 @@ impl Subscribers {
         self.all.get_mut(&ticket)
     }
 
-    /// The subscriber whose latest audit this is.
-    pub fn under_audit(&mut self, id: AuditId) -> Option<&mut Subscriber> {
-        let subscriber = self.get_mut(id.subscriber)?;
-        (subscriber.audit.as_ref()?.started == id.started).then_some(subscriber)
-    }
-
-    /// Keeps the payments for its sums, as far as its share of the room allows.
-    pub fn note_shown(&mut self, now: Instant, ticket: Ticket, bundles: &[Bundle]) {
-        let most = (tuning::MAX_SUMMED / self.len()).min(CreditsQuery::LIMIT);
-        let subscriber = self
-            .get_mut(ticket)
-            .expect("only a subscriber is shown any");
-        for inclusion in bundles.iter().flat_map(|bundle| &bundle.inclusions) {
-            subscriber.sums.show(now, &inclusion.transfer, most);
-        }
-    }
-
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
         self.all.keys().copied()
     }
@@ -168,8 +130,6 @@ impl Subscribers {
             next_heartbeat: context.now,
             audit: None,
             vouches: Vouches::default(),
-            sums: Sums::default(),
-            suspected: None,
             audited: None,
             needs_audit: false,
             has_new_loss: false,

@@ -2,7 +2,7 @@
 
 use super::kinds::{Answer, Kind};
 use crate::Response;
-use lantern_protocol::{Digest, Read, Signature, ValidatorId, merkle::Tree};
+use lantern_protocol::{Read, Signature, ValidatorId, merkle::Tree};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// One validator's result, whose counters match the root that it signed.
@@ -81,14 +81,9 @@ impl<Q: Kind> Results<Q> {
         (self.fullest.get(&validator)).is_some_and(|result| result.unanswered == 0)
     }
 
-    /// What `validator` says of the queries at `leaves`, and the root that it signed.
-    pub fn answer(
-        &self,
-        validator: ValidatorId,
-        leaves: &Range<usize>,
-    ) -> Option<(Vec<Q::Counters>, Digest)> {
-        let result = self.fullest.get(&validator)?;
-        Some((result.counters(leaves)?, result.tree.root()))
+    /// Whether `validator` has answered all the queries at `leaves`.
+    pub fn has_answered(&self, validator: ValidatorId, leaves: &Range<usize>) -> bool {
+        (self.fullest.get(&validator)).is_some_and(|result| result.answers(leaves))
     }
 
     /// How many have answered all the queries at `leaves`.

@@ -1,7 +1,7 @@
 //! A subscriber misses no payment, through any change of gateway or of sources.
 
 use crate::{
-    scripted::{OPENING_BALANCE, Role, Scripted},
+    scripted::{Role, Scripted},
     world::{World, wallet},
 };
 use lantern_gateway_rules::{Cursor, Effect, Gateway, Input, Settings, Ticket};
@@ -425,15 +425,19 @@ fn losses_in_quick_succession_do_not_add_up_to_a_gap() {
     assert_none_missed(&world, &[1]);
 }
 
-/// K11. No feed can say what those stretches held, but the account's sum has not moved.
+/// No feed can say what those stretches held. The subscriber is told once, and its cursor then lies past them.
 #[test]
-fn a_quorum_that_loses_its_feeds_at_once_is_no_gap_if_nothing_was_missed() {
+fn a_quorum_that_loses_its_feeds_at_once_is_one_gap() {
     let mut world = with_pruned_feeds();
     assert_none_missed(&world, &[1]);
     world.validators[..3].iter_mut().for_each(Scripted::wipe);
     world.run(10_000);
-    let has_gap = events(&world, 1).any(|event| event.gap);
-    assert!(!has_gap, "a gap, though nothing was missed");
+    assert_eq!(events(&world, 1).filter(|event| event.gap).count(), 1);
+
+    let left = cursor(&world, 1);
+    subscribe(&mut world, 0, 2, Some(&left));
+    world.run(5_000);
+    assert!(events(&world, 2).all(|event| !event.gap));
 }
 
 /// While gateway 1 is cut off, a stranger is paid, and the shop may be paid 7. Every validator then prunes that.
@@ -451,150 +455,26 @@ fn lose_a_stretch(world: &mut World, pays_the_shop: bool) {
 }
 
 #[test]
-fn a_busy_shop_is_told_of_a_lost_stretch_only_if_it_was_paid_there() {
+fn a_busy_shop_is_told_of_a_lost_stretch_whatever_a_liar_does() {
     for role in [Role::Honest, Role::Censor, Role::CriesGap, Role::Dark] {
-        for (is_missed, before) in [
-            (false, 60),
-            (false, 75),
-            (false, 90),
-            (true, 60),
-            (true, 75),
-        ] {
+        for before in [60, 75] {
             let mut world = World::new(4, 20);
             world.cast(3..4, role);
             subscribe(&mut world, 1, 1, None);
             trade(&mut world, before);
             world.run(400);
-            lose_a_stretch(&mut world, is_missed);
+            lose_a_stretch(&mut world, true);
             trade(&mut world, 80);
             let has_gap = events(&world, 1).any(|event| event.gap);
-            assert_eq!(has_gap, is_missed, "{role:?}, after {before}");
+            assert!(has_gap, "{role:?}, after {before}");
         }
     }
 }
 
-/// Most sources are slow, so their sums are of different audits. Any `f` may have vouched first, and then fall silent.
+/// Each spell of faults is judged by itself.
 #[test]
-fn sums_of_different_ages_still_disprove_a_gap() {
-    for before in [70, 80, 90] {
-        let mut world = World::new(13, 20);
-        subscribe(&mut world, 1, 1, None);
-        trade(&mut world, before);
-        world.run(400);
-        world.cast(0..4, Role::Stalling);
-        lose_a_stretch(&mut world, false);
-        world.run(8_000);
-        assert_none_missed(&world, &[1]);
-    }
-}
-
-/// The sum grows by just what the subscriber is shown after its sums were taken. But that was paid before it came.
-#[test]
-fn an_old_receipt_does_not_make_the_sums_agree() {
-    let mut world = World::new(4, 20);
-    subscribe(&mut world, 0, 1, None);
-    world.submit(0, 1, vec![world.transfer(1, 0, SHOP, 7)]);
-    world.run(5_000);
-    subscribe(&mut world, 1, 2, None);
-    world.run(10_000);
-    assert!(amounts(&world, 2).is_empty());
-
-    let old = Vec::from_iter(events(&world, 1).flat_map(|event| event.bundles.clone()));
-    (world.validators.iter_mut()).for_each(|it| it.stuffing = old.clone());
-    world.submit(0, 1, vec![world.transfer(3, 0, SHOP, 9)]);
-    world.run(500);
-    lose_a_stretch(&mut world, true);
-    world.run(10_000);
-    assert_eq!(amounts(&world, 2), [9, 7]);
-    assert!(events(&world, 2).any(|event| event.gap));
-}
-
-#[test]
-fn an_undecided_sum_disproves_no_gap() {
-    let mut world = with_pruned_feeds();
-    for validator in &mut world.validators {
-        validator.wipe();
-        validator.is_undecided = true;
-    }
-    world.run(10_000);
-    assert!(events(&world, 1).any(|event| event.gap));
-}
-
-/// Z691. A stranger's deadlocked payment to the shop leaves every read of it undecided, for good.
-#[test]
-fn with_no_restart_an_undecided_sum_that_has_not_moved_is_no_gap() {
-    for is_missed in [false, true] {
-        let mut world = with_pruned_feeds();
-        world.run(20_000);
-        (world.validators.iter_mut()).for_each(|it| it.is_undecided = true);
-        lose_a_stretch(&mut world, is_missed);
-        world.run(10_000);
-        assert_eq!(events(&world, 1).any(|event| event.gap), is_missed);
-    }
-}
-
-/// Z693. One liar after another tells of a loss, and an audit takes longer than a heartbeat.
-#[test]
-fn liars_that_lose_in_turn_do_not_keep_far_validators_from_vouching() {
-    for liars in [0, 7] {
-        let mut world = World::new(22, 300);
-        subscribe(&mut world, 1, 1, None);
-        trade(&mut world, 3);
-        world.run(20_000);
-        let link = |world: &mut World, validator, up| world.input(1, Input::Link { validator, up });
-        (0..22).for_each(|validator| link(&mut world, validator, false));
-        world.validators.iter_mut().for_each(Scripted::wipe);
-        world.run(3_000);
-        (7..22).for_each(|validator| link(&mut world, validator, true));
-        for liar in 0..liars {
-            world.run(450);
-            link(&mut world, liar, true);
-        }
-        world.run(10_000);
-        assert!(events(&world, 1).all(|event| !event.gap), "{liars} liars");
-    }
-}
-
-/// What is left of K11. Validators forget at a restart where their answers lay, though they keep their disks.
-#[test]
-#[should_panic(expected = "a gap, though nothing was missed")]
-fn a_reboot_just_after_a_payment_does_not_make_an_empty_stretch_a_gap() {
-    let mut world = World::new(4, 20);
-    subscribe(&mut world, 1, 1, None);
-    trade(&mut world, 60);
-    world.run(400);
-    assert_eq!(amounts(&world, 1).len(), 60);
-    world.validators.iter_mut().for_each(Scripted::reboot);
-    lose_a_stretch(&mut world, false);
-    world.run(10_000);
-    let has_gap = events(&world, 1).any(|event| event.gap);
-    assert!(!has_gap, "a gap, though nothing was missed");
-}
-
-/// A gateway that cannot rule a loss out must not claim one.
-#[test]
-fn after_a_reboot_just_after_a_payment_only_a_true_loss_is_called_missing() {
-    // A base that is taken amid payments counts some twice, and so proves only a larger loss.
-    for (calm, payments, is_missed) in [(0, 60, false), (6_500, 3, false), (6_500, 3, true)] {
-        let mut world = World::new(4, 20);
-        subscribe(&mut world, 1, 1, None);
-        world.run(calm);
-        trade(&mut world, payments);
-        world.run(400);
-        assert_eq!(amounts(&world, 1).len() as u64, payments);
-        world.validators.iter_mut().for_each(Scripted::reboot);
-        lose_a_stretch(&mut world, is_missed);
-        world.run(10_000);
-        let gaps = events(&world, 1).filter(|event| event.gap);
-        let missing: u128 = gaps.map(|event| event.missing).sum();
-        assert_eq!(missing, 7 * u128::from(is_missed));
-    }
-}
-
-/// Every payment is for 7, so any that is counted wrongly makes the sums agree. Each spell of faults is judged by itself.
-#[test]
-fn amid_random_losses_restarts_and_liars_sums_hide_no_payment() {
-    let (mut missed, mut spared) = (0, 0);
+fn amid_random_losses_restarts_and_liars_no_payment_is_missed_without_a_gap() {
+    let mut missed = 0;
     for seed in 0..40_u8 {
         let faults = 1 + usize::from(seed % 4 == 0);
         let mut world = World::new(3 * faults as u16 + 1, 20);
@@ -612,11 +492,6 @@ fn amid_random_losses_restarts_and_liars_sums_hide_no_payment() {
         world.input(0, Input::Unsubscribe(0));
         let mut old = Vec::from_iter(events(&world, 0).flat_map(|event| event.bundles.clone()));
         subscribe(&mut world, 1, 1, None);
-        if seed % 3 > 0 {
-            // The truth, or one payment too little.
-            let sum = u128::from(OPENING_BALANCE + 7 + 7 * u64::from(seed % 3));
-            world.input(1, Input::Holds { ticket: 1, sum });
-        }
         world.run(6_000);
 
         for spell in 0..4_u8 {
@@ -654,58 +529,14 @@ fn amid_random_losses_restarts_and_liars_sums_hide_no_payment() {
                 .any(|(it, _)| it.recipient == wallet(SHOP).address() && !shown.contains(it));
             let has_gap = events(&world, 1).skip(told).any(|event| event.gap);
             assert!(has_gap || !is_missed, "seed {seed}, spell {spell}");
-            let unshown = (world.confirmed[3..].iter().map(|(it, _)| it))
-                .filter(|it| it.recipient == wallet(SHOP).address() && !shown.contains(it));
-            let most = 7 * unshown.count() as u128;
-            assert!(
-                events(&world, 1).all(|it| it.missing <= most),
-                "seed {seed}"
-            );
             missed += usize::from(is_missed);
-            spared += usize::from(!has_gap);
         }
     }
-    assert!(missed > 20 && spared > 10, "{missed} and {spared}");
+    assert!(missed > 20, "{missed}");
 }
 
 #[test]
-fn a_gap_that_is_held_back_goes_with_the_cursor() {
-    let mut world = with_pruned_feeds();
-    lose_a_stretch(&mut world, true);
-    world.run(2_900);
-    world.input(1, Input::Unsubscribe(1));
-    assert!(events(&world, 1).all(|event| !event.gap));
-    let left = cursor(&world, 1);
-    subscribe(&mut world, 0, 2, Some(&left));
-    world.run(500);
-    assert!(events(&world, 2).any(|event| event.gap));
-}
-
-#[test]
-fn one_that_comes_back_with_its_sum_is_told_of_a_gap_only_if_it_missed_a_payment() {
-    for (is_missed, excess) in [(false, 0), (true, 0), (true, 1_000)] {
-        let mut world = with_pruned_feeds();
-        world.input(1, Input::Unsubscribe(1));
-        lose_a_stretch(&mut world, is_missed);
-
-        let left = cursor(&world, 1);
-        let sum = u128::from(OPENING_BALANCE + amounts(&world, 1).iter().sum::<u64>() + excess);
-        subscribe(&mut world, 0, 2, Some(&left));
-        world.input(0, Input::Holds { ticket: 2, sum });
-        world.run(if is_missed { 1_000 } else { 10_000 });
-        assert_eq!(events(&world, 2).any(|event| event.gap), is_missed);
-
-        // Either way the cursor has moved past the loss.
-        world.run(5_000);
-        let left = cursor(&world, 2);
-        subscribe(&mut world, 1, 3, Some(&left));
-        world.run(5_000);
-        assert!(events(&world, 3).all(|event| !event.gap));
-    }
-}
-
-#[test]
-fn sums_cost_one_read_in_three_seconds_at_most_and_none_while_nobody_is_paid() {
+fn subscribers_cost_no_read_while_nothing_is_lost() {
     let reads = |world: &World| {
         let ids = world.requests().filter_map(|(_, request)| match request {
             Request::Read(read) => Some(read.id()),
@@ -718,11 +549,8 @@ fn sums_cost_one_read_in_three_seconds_at_most_and_none_while_nobody_is_paid() {
         subscribe(&mut world, 1, ticket, None);
         trade(&mut world, 4);
     }
-    assert!((1..=4).contains(&reads(&world)), "{}", reads(&world));
-    world.run(15_000);
-    let before = reads(&world);
     world.run(120_000);
-    assert_eq!(reads(&world), before);
+    assert_eq!(reads(&world), 0);
 }
 
 /// No audit can pass, since one is dark and two have lost their feeds. The fourth vouches, and then loses its own.
@@ -1638,7 +1466,7 @@ fn no_payment_is_missed_through_restores_reboots_and_lost_pages() {
 }
 
 #[test]
-fn a_feed_of_many_accounts_has_a_gap_only_if_one_of_them_was_paid_in_the_lost_stretch() {
+fn a_feed_of_many_accounts_has_a_gap_only_if_a_stretch_was_lost() {
     let accounts = Vec::from_iter((SHOP - 20..SHOP + 20).map(|it| wallet(it).address()));
     for is_missed in [false, true] {
         let mut world = World::new(4, 20);
@@ -1650,11 +1478,13 @@ fn a_feed_of_many_accounts_has_a_gap_only_if_one_of_them_was_paid_in_the_lost_st
         world.submit(0, 1, to_each.collect());
         trade(&mut world, 60);
         world.run(if is_missed { 12_000 } else { 400 });
-        lose_a_stretch(&mut world, is_missed);
+        if is_missed {
+            lose_a_stretch(&mut world, true);
+        }
         world.run(10_000);
         assert_eq!(amounts(&world, 1).len(), 80);
-        let gaps = Vec::from_iter(events(&world, 1).filter(|it| it.gap).map(|it| it.missing));
-        assert_eq!(gaps, is_missed.then_some(7).as_slice());
+        let gaps = events(&world, 1).filter(|it| it.gap);
+        assert_eq!(gaps.count(), usize::from(is_missed));
     }
 }
 
@@ -1687,37 +1517,6 @@ fn after_a_gap_an_archive_is_still_read_here_or_at_the_next_gateway() {
         assert_eq!(amounts(&world, 1).len(), 20);
         assert_eq!(cursor(&world, 1), "00.0.020-1.0.020-2.0.020-3.0.020");
     }
-}
-
-/// Resumes from the oldest payment, with a sum that counts those which it lacks.
-fn overstate(world: &mut World) {
-    subscribe(world, 0, 1, Some("oldest"));
-    let sum = world.validators[0]
-        .account(wallet(SHOP).address())
-        .credited();
-    world.input(0, Input::Holds { ticket: 1, sum });
-    world.run(15_000);
-}
-
-/// Bug U17.
-#[test]
-fn a_sum_that_is_too_large_skips_no_receipt_that_is_still_kept() {
-    let mut world = archive_away();
-    overstate(&mut world);
-    world.cast(3..4, Role::Honest);
-    world.run(15_000);
-    assert_none_missed(&world, &[1]);
-}
-
-/// What is left of U17.
-#[test]
-#[should_panic(expected = "the loss was hidden")]
-fn a_sum_that_is_too_large_hides_no_loss() {
-    let mut world = World::new(4, 20);
-    trade(&mut world, 3);
-    world.validators.iter_mut().for_each(Scripted::prune);
-    overstate(&mut world);
-    assert!(events(&world, 1).any(|it| it.gap), "the loss was hidden");
 }
 
 /// Bug Z1001.
@@ -1764,7 +1563,7 @@ fn after_a_gap_an_archive_is_still_read_with_a_cursor_from_an_older_gateway() {
 
 /// Bug Z1801.
 #[test]
-fn nothing_is_called_missing_while_an_archive_may_yet_show_it() {
+fn an_archive_that_was_stalled_shows_a_payment_after_its_gap() {
     let mut world = World::new(4, 20);
     subscribe(&mut world, 1, 1, None);
     world.run(6_500);
@@ -1778,7 +1577,7 @@ fn nothing_is_called_missing_while_an_archive_may_yet_show_it() {
 
     assert_eq!(amounts(&world, 1).len(), 1);
     let gaps = events(&world, 1).filter(|event| event.gap);
-    assert_eq!(Vec::from_iter(gaps.map(|event| event.missing)), [0]);
+    assert_eq!(gaps.count(), 1);
 }
 
 /// Bug Z1808.
@@ -1801,4 +1600,22 @@ fn idle_lists_keep_out_no_short_one() {
     trade(&mut world, 3);
     world.run(1_000);
     assert_eq!(amounts(&world, 1).len(), 3);
+}
+
+/// Bug Z3201.
+#[test]
+fn a_list_that_does_not_fit_is_refused_as_too_large() {
+    let mut world = World::new(4, 20);
+    let address = |it: u16| lantern_protocol::Address(Digest::of(&[&it.to_le_bytes()]).0);
+    for ticket in 0..17 {
+        let (now, list) = (world.time(), (0..1_024).map(address).collect());
+        world.gateways[0].subscribe(now, 1, ticket, list, None);
+        world.run(500);
+    }
+    let refusals = world.effects.iter().filter_map(|effect| match effect {
+        Effect::Answered { ticket, result } => Some((*ticket, result.clone().unwrap_err().code)),
+        _ => None,
+    });
+    let too_large = lantern_protocol::api::Code::TooLarge;
+    assert_eq!(Vec::from_iter(refusals), [(16, too_large)]);
 }

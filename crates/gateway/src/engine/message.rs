@@ -45,7 +45,6 @@ pub enum Message {
         ticket: Ticket,
         accounts: Vec<Address>,
         cursor: Option<Cursor>,
-        held: Option<u128>,
         sink: FeedSink,
         admitted: Once<()>,
         room: Room,

@@ -88,12 +88,16 @@ class Client:
     ) -> Feed:
         """Verified payments to `account`, or to up to 1,024, from `cursor`, or else from the oldest that is kept.
 
-        Given their `opening` balance at the genesis, and all receipts `held` so far, it checks each gap first.
+        Given their `opening` balance at the genesis, and all receipts `held` so far, it checks each gap first, and
+        need follow only two gateways.
         """
 
 @final
 class Feed:
-    """It reconnects by itself, and never ends. A payment may come twice, so keep each `transfer.id`."""
+    """It reconnects by itself, and never ends. A payment may come twice, so keep each `transfer.id`.
+
+    While no gateway has room for its accounts, it raises a `LanternError` with the code `too_large`.
+    """
 
     def __iter__(self) -> Self: ...
     def __next__(self) -> Paid: ...
