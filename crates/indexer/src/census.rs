@@ -39,6 +39,15 @@ impl Census {
         }
     }
 
+    /// As [`Self::add`], on a thread that may block.
+    pub async fn and(mut self, salt: Salt, piece: Piece) -> Self {
+        blocking(move || {
+            self.add(salt, &piece);
+            self
+        })
+        .await
+    }
+
     /// The pieces that lack a key of some row, other than those that are `unsound`.
     pub async fn lacking(
         mut self,

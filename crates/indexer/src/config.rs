@@ -35,8 +35,8 @@ pub struct Config {
     pub proxies: Vec<IpAddr>,
     /// How many queries may use the database at once.
     pub queries: usize,
-    /// On ClickHouse, how many transfers the history may have before the scrub looks up only a sample of the search
-    /// keys. Tests lower it.
+    /// On ClickHouse, how many transfers the history may have before its search keys are checked by their sums,
+    /// and not one by one. Tests lower it.
     pub all_keys_up_to: u64,
 }
 

@@ -157,11 +157,7 @@ async fn damage_in(
             return Ok(Some(why));
         }
         first = piece.window.last + 1;
-        census = blocking(move || {
-            census.add(salt, &piece);
-            census
-        })
-        .await;
+        census = census.and(salt, piece).await;
     }
     let lacking = census.lacking(shared, view, &Aside::default()).await?;
     Ok((!lacking.is_empty()).then_some(SOME_ARE_HIDDEN))
@@ -180,7 +176,9 @@ pub async fn scrub(intake: &Arc<Intake>, through: &AtomicU64) -> Result<Infallib
         }
         rest_after(began).await;
 
-        while let Some(rest) = Window::new(through.load(Relaxed) + 1, view.head.last) {
+        let (mut census, salt) = (Census::default(), view.store.salt);
+        let (mut checked, mut census_due) = (through.load(Relaxed), Instant::now());
+        while let Some(rest) = Window::new(checked + 1, view.head.last) {
             let began = Instant::now();
             let piece = Piece::check(shared, &view, rest).await?;
             if let Some(why) = piece.damage() {
@@ -189,7 +187,19 @@ pub async fn scrub(intake: &Arc<Intake>, through: &AtomicU64) -> Result<Infallib
             if intake.missing() > 0 {
                 salvage(intake, &view, &piece.set_aside).await?;
             }
-            through.store(piece.window.last, Relaxed);
+            checked = piece.window.last;
+            census = census.and(salt, piece).await;
+
+            // A census reads the keys of whole months, however few its pieces. So it rests for longer than a piece may.
+            let counting = Instant::now();
+            if counting >= census_due || checked >= view.head.last {
+                let (census, none) = (std::mem::take(&mut census), Aside::default());
+                if !census.lacking(shared, &view, &none).await?.is_empty() {
+                    shared.alarm.raise(SOME_ARE_HIDDEN);
+                }
+                census_due = Instant::now() + counting.elapsed() * SCRUB_RESTS;
+                through.store(checked, Relaxed);
+            }
             rest_after(began).await;
         }
         through.store(0, Relaxed);

@@ -982,20 +982,3 @@ fn a_key_that_one_sample_missed_is_in_every_later_one() {
         assert_eq!(sample.len(), KEYS_IN_A_SAMPLE + 1);
     }
 }
-
-/// U21 is open.
-#[test]
-#[should_panic(expected = "a round of the scrub passes over some keys")]
-fn a_round_of_the_scrub_looks_up_every_key_of_a_large_history() {
-    let key = |key| KeyRow {
-        key,
-        position: 1,
-        issued: 1,
-    };
-    let keys = Vec::from_iter((0..1_000).map(key));
-    let sample = sample_of_keys(&keys, &BTreeSet::new());
-    assert!(
-        keys.iter().all(|it| sample.contains(it)),
-        "a round of the scrub passes over some keys"
-    );
-}
