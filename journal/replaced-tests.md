@@ -1705,3 +1705,8 @@ The gateway's comparison of sums [was deleted](decisions/a-feed-is-proved-by-its
 | `sums_of_different_ages_…`, `an_old_receipt_does_not_make_the_sums_agree`, `an_undecided_sum_…`, `with_no_restart_an_undecided_sum_…`, `liars_that_lose_in_turn_…`, `after_a_reboot_just_after_a_payment_…`, `a_gap_that_is_held_back_…`, `one_that_comes_back_with_its_sum_…`, `a_sum_that_is_too_large_skips_…`, two planted bugs, and the case of a malformed `held` in `cli/tests/gateway/payments.rs` | Deleted with the code that they tested |
 | The expected failures of K11 and U17 | Deleted. The first asked of a gateway what it no longer promises, and the second needs `held`. Each SDK has a new test of an overstated sum |
 | TypeScript's "feeds that look healthy cannot hide a payment" | Its liars had an empty ledger of their own, and so signed a quorum's false read, which no gateway can. They now hide the payment from their feeds only, and the honest gateway ranks last |
+## The shop's proofs
+
+- `through_gateways_that_are_too_old_an_invoice_expires_only_at_a_pause` demanded that an invoice expire on sums alone, while no gateway says which payments a read counted. That is how Z2142 expires a paid one. `an_invoice_is_held_while_no_gateway_says_which_payments_a_read_counted` demands a hold, and an expiry once one gateway says.
+- `an_invoice_does_not_expire_though_a_liar_answers_first_every_time` was expected to fail, and its gateways had no way to give the first receipt. They now give it to a lookup of the earliest, and it passes. Its old case is `…_though_every_gateway_lies_too`, which is still expected to fail.
+- `a_round_of_the_scrub_looks_up_every_key_of_a_large_history` was expected to fail, and asked only whether a sample was everything. `a_round_of_the_scrub_makes_sure_of_every_key_of_a_large_history` hides keys from a running indexer on ClickHouse, and demands `damage`.

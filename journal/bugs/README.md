@@ -509,7 +509,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U18](U18-every-list-is-incomplete.md) | 3 | One frozen sender makes every account's list incomplete | Open |
 | [U19](U19-older-builds-misread-a-thaw.md) | 2 | Builds from before lanes misread an account that has thawed | Open |
 | [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | Open |
-| [U21](U21-a-statement-lagged.md) | 2 | An indexer's statement lacked the last seconds, with no warning | Partly fixed |
+| [U21](U21-a-statement-lagged.md) | 2 | An indexer's statement lacked the last seconds, with no warning | Fixed |
 | [U22](U22-health-beside-a-deadlock.md) | 2 | `/health` stayed well while payouts were deadlocked | Fixed |
 | [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Partly fixed |
 | [U24](U24-liars-and-a-listed-gateway.md) | 3 | the README hid that `f + 1` liars and a listed gateway can spend anyone's money | Fixed |
@@ -852,8 +852,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2141](Z2141-after-an-accepted-loss-one-store-from-before.md) | 1 | After an accepted loss, one store from before it reverses later payments at every validator | Open |
 | [Z2270](Z2270-a-stale-row-lets-anchor-enrol-skip-its.md) | 1 | A stale row lets `anchor enrol` skip its check. With one liar, a slot gets two receipts | Open |
 | [Z2271](Z2271-a-key-file-whose-anchor-was-left-on.md) | 1 | A key file whose anchor was left on `619b9194` can vote after the upgrade. With one liar, a slot gets two receipts | Open |
-| [Z2280](Z2280-after-an-accepted-loss-whose-slot-is-spent.md) | 2 | After an accepted loss whose slot is spent again, a shop's later invoices are held, and never expire | Open |
-| [Z2281](Z2281-refund-late-never-refunds-an-invoice-that-was.md) | 3 | `refund_late` never refunds an invoice that was cancelled during an outage | Open |
+| [Z2280](Z2280-after-an-accepted-loss-whose-slot-is-spent.md) | 2 | After an accepted loss whose slot is spent again, a shop's later invoices are held, and never expire | Fixed |
+| [Z2281](Z2281-refund-late-never-refunds-an-invoice-that-was.md) | 3 | `refund_late` never refunds an invoice that was cancelled during an outage | Fixed |
 | [Z2282](Z2282-a-payout-file-is-refused-if-its-title.md) | 3 | A payout file is refused if its title seems to name other money, as "Balances in March" does | Fixed |
 | [Z3101](Z3101-a-spare-cell-changes-the-amount.md) | 1 | A payout that says `cents` in a spare column pays a hundred times too much | Fixed |
 | [Z2123](Z2123-with-little-spare-processor-time-lantern-finish-on.md) | 2 | With little spare processor time, `lantern finish` on thousands of beaten rows stalls its gateway for a minute | Open |
@@ -870,3 +870,5 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3415, Z3417, Z3418](Z3417-an-old-answer-on-show.md) | 2 | The status page miscounts, and the explorer leaves old answers on show | Fixed |
 | [Z3410, Z3420](Z3410-lesser-faults-of-the-pages.md) | 3 | Lesser faults of the pages, and `1.000` paid as 1.00 | Fixed |
 | [Z3201](Z3201-a-feed-beyond-the-cap-is-silent.md) | 2 | A feed beyond a gateway's cap gave no event and no error | Fixed |
+| [Z3105](Z3105-a-shops-wrong-clock.md) | 2 | A shop's wrong clock expires invoices, or stops sales, and nothing says so | Fixed |
+| [Z3310](Z1875-a-liar-dates-a-payment-late.md) | 2 | With no indexer, one liar makes a shop call a punctual payment late | Fixed |

@@ -63,3 +63,13 @@ A covered payment still raises no `payment.missing`, since the service cannot kn
 The read and the receipt are the same in both, so to report a loss in the second is to report a false one in the first. It would take a read that lists payments. `an_old_payment_does_not_stand_in_for_a_hidden_deposit`, in `proofs.rs`, is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since it is our choice that a read gives only a sum.
+
+## Proving that a payment is old
+
+That argument supposed that validators cannot place the payment, and often they can. The books now keep the marks of witnesses whose `credited` was exactly the opening balance.
+If `f + 1` of those place a payment at or before their marks, an honest one's ledger held it then, so the opening balance does. It is counted twice for certain, and the next read reports what it covered.
+`an_old_payment_does_not_stand_in_for_a_hidden_deposit` now passes. The rule can only raise an alarm or a hold, and is not in the model.
+
+**What is left.** Validators forget places when they restart, and after ten million transfers. And no mark is exact if the account was paid between `init` and the first start.
+The argument above then stands, but only for today's messages, so this is still a known issue. A count and a hash of each account's credits would end it, at the price of changing what checkpoints sign.
+`an_old_payment_that_validators_cannot_place_does_not_stand_in_for_a_hidden_deposit` is expected to fail.

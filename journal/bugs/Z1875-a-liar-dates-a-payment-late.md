@@ -10,11 +10,19 @@
 
 **The fix.** Before an invoice expires with its whole price in hand, the service asks every gateway and every indexer for its own receipt of each late payment, and takes any that is in time. An indexer that ran meanwhile has the first.
 
-**What is left.** With no such indexer, a liar wins if it also answers first at each gateway, since a lookup ends at the first receipt.
-A feed's notices name transfers and carry no dates, so a gateway cannot tell that another validator has an earlier receipt. The remedy is a lookup that gives the earliest of a quorum's, which is a new route, and was not built.
-Even that would miss a receipt that only the payer holds ([Z1832](Z1832-paid-in-time-and-refunded-as-late.md)). `refund_late` leaves such an invoice alone, and the payer's receipt [makes it `overlooked`](../../docs/merchants.md#too-little-too-much-too-late).
+**The second fix.** With no indexer, a liar still won if it answered first at each gateway, since a lookup ends at the first receipt. That was Z3310. Gateways now take `?earliest=true`, and answer with the earliest of a quorum's receipts.
+An honest validator shows the receipt that it settled by. So if a quorum had settled the payment in time, every quorum holds a receipt that is in time. The simulator does not play this.
+If no gateway and no indexer answers, as when validators have pruned theirs, the late date may be the liar's. The invoice is then held.
 
-**What it cost.** A lookup at each source for each such payment. If one is silent, that round's invoices expire 5 s later.
+| Option | Verdict |
+|---|---|
+| Refuse to start with no indexer | The wrong answer comes back whenever that indexer was down too |
+| Hold every invoice whose price came before the first read after its deadline | Right even if all gateways lie. But each payer who is a second late, and each late payment in an outage, then fails `/health` |
+| The earliest of `f + 1` receipts | The honest one among them may have been away, and settled by the second certificate |
 
-**Its tests.** `an_invoice_does_not_expire_while_an_indexer_has_a_receipt_that_is_in_time`, in [`second_receipts.rs`](../../crates/merchant/tests/service/second_receipts.rs). Beside it, `an_invoice_does_not_expire_though_a_liar_answers_first_every_time` is expected to fail.
-[The script](../../check/open-bugs/services/z1875_a_liar_dates_a_payment_late.py) has no indexer, and its liar must now win that race by luck, so CI does not play it. In one run after the fix, one invoice of five expired. In one with an indexer added, none did.
+**What is left.** That none is earlier is a gateway's word, so the shop needs one honest gateway of this release, or one honest indexer. To end that, validators would have to sign the date that they settled by.
+Nobody can find a receipt that only the payer holds ([Z1832](Z1832-paid-in-time-and-refunded-as-late.md)). In both cases `refund_late` leaves the invoice alone, and the payer's receipt [makes it `overlooked`](../../docs/merchants.md#too-little-too-much-too-late).
+
+**What it cost.** Every validator makes a receipt, for each gateway and each late payment that completes a price. If a source is silent, that round's invoices expire 5 s later. A truly late price whose receipts were pruned during an outage is now held, unless there is an indexer.
+
+**Its tests.** The last four in [`second_receipts.rs`](../../crates/merchant/tests/service/second_receipts.rs), of which the one where every gateway lies is expected to fail. And `the_earliest_receipt_is_that_of_a_quorum_whatever_a_liar_shows`, in [`lookups.rs`](../../crates/gateway-rules/tests/gateway/lookups.rs).

@@ -13,6 +13,12 @@ If they do not explain the difference, every overdue invoice is held. To do that
 
 **Cost.** While the books exceed the ledger, each comparison asks about the lost payments.
 
-**What is left.** If the service makes no read between the loss and new payments of exactly the lost sum, and its next comes before any feed shows those, the sums agree. To see that, every read would have to ask about all recent payments.
+**The second fix.** If the service made no read between the loss and new payments of exactly that sum, the sums agreed. But accepting a loss restarts more than `f` validators, and each restart changes the *numbering* that a validator signs.
+So every round asks for those. Unless a quorum's are as they were when the ledger last had all of the books' payments, the latest 4,096 are asked about.
+To ask about those in every round would cost four pages from each validator. To demand that every *witness* is unchanged would let one liar bring that about.
 
-**Tests.** `a_payment_that_the_ledger_has_lost_covers_no_new_one`, in [`proofs.rs`](../../crates/merchant/tests/service/proofs.rs). Beside it, `a_loss_that_no_read_has_shown_covers_no_new_payment` is expected to fail.
+**Its cost.** An idle shop now asks one empty question in each round, as a busy one did. While no gateway passes that on, overdue invoices are held. Gateways before `619b9194` do not.
+
+**What is left.** The same coincidence, if the payer has also spent the lost slot again, or if the lost payment is not among the latest 4,096. Validators place slots, and not transfers.
+
+**Tests.** `a_payment_that_the_ledger_has_lost_covers_no_new_one` and `a_loss_that_no_read_has_shown_covers_no_new_payment`, in [`proofs.rs`](../../crates/merchant/tests/service/proofs.rs). The one whose name ends in `though_its_slot_is_spent_again` is expected to fail.

@@ -1,6 +1,6 @@
 # Z2281: `refund_late` never refunds an invoice that was cancelled during an outage
 
-> 2027-01-09, `ca34c403`. Rank 3. **Open.**
+> 2027-01-09, `ca34c403`. Rank 3. **Fixed.**
 
 A model found it, as a tester of real processes.
 
@@ -8,4 +8,9 @@ A model found it, as a tester of real processes.
 
 **The cause.** The fix of Z2019 brought it. By reading, only the request to cancel calls `judge_cancellation`.
 
-That fix stays, since to refund a punctual payment was worse. [Its script](../../check/open-bugs/services/z2281_cancelled_in_an_outage_is_never_refunded.py) is run by hand. CI has no test of it.
+**The fix.** `late_refunds.rs` already follows each `invoice.expired`, from a cursor that a restore takes back. It now makes the read that a cancellation lacked, once a quorum answers, with one read for up to 1,000 events.
+To look for such cancellations in each round of reconciling was rejected: no index finds them, so that would read them all every two seconds.
+
+**Cost.** A price that comes before that read, or while money is missing then, still needs a person, since it may have been in time.
+
+**Test.** `a_price_goes_back_though_its_invoice_was_cancelled_in_an_outage`, in [`late_refunds.rs`](../../crates/merchant/tests/service/late_refunds.rs).

@@ -142,6 +142,8 @@ pub enum Call {
     Deliver(Verified<Receipt>),
     /// Find the receipt for a slot.
     Receipt(Slot),
+    /// Find the earliest of a quorum's receipts for a slot. It ends in a [`Response::Receipt`].
+    EarliestReceipt(Slot),
     /// Take the validators' word on an account.
     AccountInfo(Address),
     /// Read an account from a quorum.
@@ -168,6 +170,7 @@ impl Call {
                 cost::ACCOUNT_INFO * size.div_ceil(ACCOUNT_INFO_FANOUT) as u64
             }
             Self::Receipt(_) => cost::RECEIPT,
+            Self::EarliestReceipt(_) => cost::WHOLE_COMMITTEE * cost::RECEIPT,
             Self::Undecided(_) => cost::WHOLE_COMMITTEE,
             Self::Credits(query) => cost::WHOLE_COMMITTEE + query.slots.len() as u64 / cost::SLOTS,
             Self::Deliver(receipt) => {

@@ -326,6 +326,9 @@ impl Gateway {
                     .lookups
                     .call(context, client, Asker::Caller(ticket), slot)
             }
+            Call::EarliestReceipt(slot) => {
+                (self.quorum_calls).earliest_receipt(context, client, ticket, slot)
+            }
             Call::AccountInfo(address) => {
                 (self.quorum_calls).look(context, client, ticket, Request::AccountInfo(address))
             }

@@ -1,5 +1,6 @@
 //! Quorum calls: requests that go to many validators, and end once enough have replied. They are
-//! deliveries of receipts, requests for account information, pages of undecided transfers, and questions about credits.
+//! deliveries of receipts, searches for the earliest one, requests for account information, pages of undecided transfers,
+//! and questions about credits.
 //!
 //! A call keeps one matching reply from each validator, and asks the silent ones again. A request
 //! or a reply can be hundreds of kilobytes long, so both are charged to the client who asked.
@@ -19,7 +20,7 @@ use super::{
 };
 use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
-    Address, BASE_DEPTH, CreditsQuery, Lineup, MAX_DEPTH, Receipt, ValidatorId,
+    Address, BASE_DEPTH, CreditsQuery, Lineup, MAX_DEPTH, Receipt, Slot, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
     wire::{AccountInfo, Delivery, Reply, Request, RequestError},
 };
@@ -141,6 +142,19 @@ impl QuorumCalls {
         if call.answer_if_ready(context) {
             self.close(id);
         }
+    }
+
+    /// Anyone can have a transfer certified again under a later date, but an honest validator shows the receipt that it
+    /// settled by. So if a quorum had settled it by some time, the earliest of any quorum's receipts is from before then.
+    pub fn earliest_receipt(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        ticket: Ticket,
+        slot: Slot,
+    ) {
+        let to = context.peers.up().collect();
+        self.start(context, client, ticket, to, Request::Receipt(slot));
     }
 
     /// Fails at once if too few validators are new enough to answer.
@@ -523,10 +537,17 @@ impl QuorumCall {
         let Some((ticket, _)) = self.caller else {
             return false;
         };
-        let Some(response) = self.conclude(context) else {
-            return false;
+        let is_not_kept = |reply: &&Reply| **reply == Reply::Rejected(RequestError::NotKept);
+        let result = match self.conclude(context) {
+            Some(response) => Ok(response),
+            None if self.replies.values().filter(is_not_kept).count()
+                > context.network.faults() =>
+            {
+                Err(Code::ReceiptExpired.into())
+            }
+            None => return false,
         };
-        context.answer(ticket, Ok(response));
+        context.answer(ticket, result);
         true
     }
 
@@ -537,6 +558,8 @@ impl QuorumCall {
             // Others have left out what its first reply showed, so it may not take that back.
             (request, _) if is_look(request) && self.replies.contains_key(&from) => false,
             (Request::Deliver(_), Reply::Delivered(_)) => true,
+            (Request::Receipt(slot), Reply::Receipt(receipt)) => receipt.transfer().slot() == *slot,
+            (Request::Receipt(_), Reply::Rejected(RequestError::NotKept)) => true,
             (Request::AccountInfo(address), Reply::AccountInfo(info)) => {
                 info.account
                     .is_none_or(|account| account.address == *address)
@@ -643,6 +666,16 @@ impl QuorumCall {
                 is_enough.then(|| Response::Credits(pages.cloned().collect()))
             }
             _ if self.replies.len() < quorum => None,
+            Request::Receipt(_) => {
+                let receipts = Vec::from_iter(replies.filter_map(|reply| match reply {
+                    Reply::Receipt(receipt) => Some(receipt),
+                    _ => None,
+                }));
+                let earliest = receipts
+                    .iter()
+                    .min_by_key(|it| it.certificate.header.issued)?;
+                (receipts.len() >= quorum).then(|| Response::Receipt(Box::clone(earliest)))
+            }
             Request::Deliver(_) => {
                 let settled = replies
                     .filter(|reply| **reply == Reply::Delivered(Delivery::Settled))

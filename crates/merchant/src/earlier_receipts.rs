@@ -1,16 +1,17 @@
 //! Looking for a receipt that is in time, before an invoice expires with its whole price in hand.
 //!
 //! Anyone can have a recent transfer certified again under a later date, and a feed brings only one receipt of each. So
-//! every gateway and every indexer is asked for its own. An indexer that was running has the one of that time.
+//! every gateway is asked for the earliest of a quorum's, and every indexer for its own, which it had at the time. If none
+//! answers, as when validators have pruned theirs, the late date may be a liar's, and the invoice is held.
 
-use crate::{Error, Merchant, records::Payment};
+use crate::{Error, Invoice, Merchant, records::Payment};
 use futures_util::{
     StreamExt as _,
     future::{join, join_all},
     stream,
 };
-use lantern_protocol::{Bundle, Millis, Receipt, Slot, Verified, Verify as _};
-use std::{future::ready, time::Duration};
+use lantern_protocol::{Bundle, Millis, Receipt, Reference, Slot, Verified, Verify as _};
+use std::{collections::HashMap, future::ready, time::Duration};
 use tokio::time::sleep;
 
 /// Picks the late payments of open invoices that were overdue at `$1`, and hold their prices. The cast may round to equal.
@@ -25,51 +26,53 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How many receipts each is asked for at once.
 const FETCHES: usize = 16;
 
-/// Records what it finds, for the invoices that were overdue at `time`.
-pub async fn look_for(merchant: &Merchant, time: Millis) -> Result<(), Error> {
-    let late: &[Payment] = &merchant.books.select(LATE, &[time.into()]).await?;
+/// Records what it finds, for the invoices that were overdue at `time`. Gives those that may still have been paid in time.
+pub async fn look_for(merchant: &Merchant, time: Millis) -> Result<Vec<Reference>, Error> {
+    let books = &merchant.books;
+    let late: &[Payment] = &books.select(LATE, &[time.into()]).await?;
     if late.is_empty() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let gateways = merchant.client.dealt(merchant.client.gateway_count());
+    let indexers = merchant.indexers.iter();
     let (recent, old) = join(
-        join_all(gateways.iter().map(|it| ask(late, |slot| it.receipt(slot)))),
-        join_all(
-            merchant
-                .indexers
-                .iter()
-                .map(|it| ask(late, |slot| it.history.receipt(slot))),
-        ),
+        join_all((gateways.iter()).map(|it| ask(late, |slot| it.earliest_receipt(slot)))),
+        join_all(indexers.map(|it| ask(late, |slot| it.history.receipt(slot)))),
     )
     .await;
 
-    let to_bundle = |Receipt {
-                         inclusion,
-                         certificate,
-                     }| {
-        let inclusions = vec![inclusion];
-        Bundle {
-            inclusions,
+    let mut unanswered: HashMap<_, _> = late.iter().map(|it| (it.slot(), it)).collect();
+    let mut earlier = Vec::new();
+    for (slot, receipt) in recent.into_iter().chain(old).flatten() {
+        unanswered.remove(&slot);
+        if let Some(Receipt {
+            inclusion,
             certificate,
+        }) = receipt
+        {
+            let inclusions = vec![inclusion];
+            let bundle = Bundle {
+                inclusions,
+                certificate,
+            };
+            earlier.extend(bundle.verified(merchant.client.network()));
         }
-        .verified(merchant.client.network())
-        .ok()
-    };
-    let bundles = Vec::from_iter(
-        recent
-            .into_iter()
-            .chain(old)
-            .flatten()
-            .filter_map(to_bundle),
-    );
-    for some in bundles.chunks(FETCHES) {
-        merchant.books.record(some).await?;
     }
-    Ok(())
+    for some in earlier.chunks(FETCHES) {
+        books.record(some).await?;
+    }
+
+    let mut undated: HashMap<_, u128> = HashMap::new();
+    for payment in unanswered.values() {
+        *undated.entry(payment.reference).or_default() += u128::from(payment.amount);
+    }
+    let mut invoices: Vec<Invoice> = books.find(&Vec::from_iter(undated.keys())).await?;
+    invoices.retain(|it| undated[&it.id] >= it.due().into());
+    Ok(invoices.iter().map(|it| it.id).collect())
 }
 
-/// The receipts of `payments` that one source gives with earlier dates.
-async fn ask<F>(payments: &[Payment], fetch: impl Fn(Slot) -> F) -> Vec<Receipt>
+/// Those of `payments` that one source answers for, each with its receipt if that has an earlier date.
+async fn ask<F>(payments: &[Payment], fetch: impl Fn(Slot) -> F) -> Vec<(Slot, Option<Receipt>)>
 where
     F: Future<Output = Result<Verified<Receipt>, lantern_client::Error>>,
 {
@@ -77,16 +80,16 @@ where
         let answer = fetch(slot);
         async move {
             let receipt = answer.await.ok()?.into_inner();
-            (receipt.certificate.header.issued < made_at).then_some(receipt)
+            let is_earlier = receipt.certificate.header.issued < made_at;
+            Some((slot, is_earlier.then_some(receipt)))
         }
     };
-    stream::iter(Vec::from_iter(
-        payments.iter().map(|it| (it.slot(), it.made_at)),
-    ))
-    .map(earlier)
-    .buffer_unordered(FETCHES)
-    .take_until(sleep(PATIENCE))
-    .filter_map(ready)
-    .collect()
-    .await
+    let dates = payments.iter().map(|it| (it.slot(), it.made_at));
+    stream::iter(Vec::from_iter(dates))
+        .map(earlier)
+        .buffer_unordered(FETCHES)
+        .take_until(sleep(PATIENCE))
+        .filter_map(ready)
+        .collect()
+        .await
 }

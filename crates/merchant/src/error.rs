@@ -25,6 +25,9 @@ pub enum Error {
     /// The books may have gone back in time, and do not yet hold all that they held, or that the account has sent.
     #[error("The books are still catching up, so the service does not know yet.")]
     CatchingUp,
+    /// The answer would rest on this machine's clock, which is not the network's.
+    #[error("This machine's clock differs from the validators'. Set it, with NTP.")]
+    ClockWrong,
     /// The request needs the account's key.
     #[error("This service holds no key. Set `wallet` in merchant.toml.")]
     NoKey,
@@ -179,6 +182,7 @@ impl Error {
                 "Send the same request again in a moment.",
             ),
             Self::WriteFailed
+            | Self::ClockWrong
             | Self::RecipientUnread
             | Self::ReceiptToCome
             | Self::Database(_)

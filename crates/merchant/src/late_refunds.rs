@@ -7,6 +7,7 @@ use crate::{
     Error, Exception, Invoice, Merchant, Status,
     books::{Filter, RefundOrder, refund_id},
     owed::refund_basis,
+    reconcile::check_cancellations,
     records::{Event, Payment, Webhook},
 };
 use lantern_protocol::Millis;
@@ -42,13 +43,15 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
             sleep(INTERVAL).await;
             continue;
         };
-        for event in books
-            .select::<Event>(NEWS, &[after.into(), last.number.into()])
-            .await?
-        {
-            if let Ok(Webhook::<Invoice> { data, .. }) = serde_json::from_str(&event.body) {
-                refund(&merchant, &data.id.to_string(), since).await?;
-            }
+        let news: Vec<Event> = books
+            .select(NEWS, &[after.into(), last.number.into()])
+            .await?;
+        let invoice_of = |event: &Event| serde_json::from_str::<Webhook<Invoice>>(&event.body).ok();
+        let invoices = Vec::from_iter(news.iter().filter_map(invoice_of).map(|it| it.data.id));
+        // A cancellation that came in an outage has had no read yet.
+        check_cancellations(&merchant, &invoices).await?;
+        for invoice in invoices {
+            refund(&merchant, &invoice.to_string(), since).await?;
         }
         books
             .note_late_refunds((since, Some(after)), last.number)

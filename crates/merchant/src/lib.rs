@@ -14,6 +14,7 @@
 mod answers;
 mod books;
 mod caller;
+mod clock;
 mod config;
 mod dates;
 mod earlier_receipts;
@@ -87,6 +88,7 @@ pub struct Merchant {
     /// Told when those have been replaced.
     reloads: watch::Sender<()>,
     books: Books,
+    clock: clock::NetworkClock,
     invoice_writes: WriteQueue<Order, Invoice>,
     payout_writes: WriteQueue<Payout, Payout>,
     /// Whether this is the instance that signs, sends and delivers webhooks. One without a key always is.
@@ -158,6 +160,7 @@ impl Merchant {
             courier: Latest::new(courier),
             reloads: watch::Sender::new(()),
             books,
+            clock: Default::default(),
             invoice_writes: WriteQueue::new(),
             payout_writes: WriteQueue::new(),
             public_reads: Semaphore::new(books::READERS as usize / 2),
@@ -184,6 +187,7 @@ impl Merchant {
         tasks.spawn(keep("payouts", self.clone(), orders::take_payouts));
         tasks.spawn(keep_current("feed", self.clone(), feed::follow));
         tasks.spawn(keep_current("history", self.clone(), history::follow));
+        tasks.spawn(keep_current("clock", self.clone(), clock::run));
         tasks.spawn(keep("reconcile", self.clone(), reconcile::run));
         tasks.spawn(keep("delivery", self.clone(), undecided::deliver));
         tasks.spawn(keep("handed in", self.clone(), handed_in::deliver));

@@ -23,6 +23,7 @@ impl Merchant {
         let order = Order {
             terms,
             idempotency_key,
+            clock_lag: self.clock.lag(),
         };
         self.invoice_writes.place(order).await
     }

@@ -7,12 +7,14 @@
 //!
 //! - One that the opening balance holds already. So a payment is a *suspect* unless it names an invoice or deposit link
 //!   that is newer than that balance, or validators say that it settled after a read that is. What suspects could cover counts as lacking.
+//!   If they say that it had settled when they had credited just that balance, it is old for certain, and covers nothing.
 //! - One that was missing, and has been found. So while any is missing, a payment counts as found unless every witness of
 //!   the read that showed the loss says that it settled later.
 //!
-//! So could one that the ledger has lost. While the books exceed the ledger, their latest payments are asked about too.
+//! So could one that the ledger has lost. So the latest payments are asked about too, unless a quorum has run on since the
+//! ledger last had them all.
 //!
-//! If no validator answers, as through gateways that are too old, the bounds only widen. They close at a pause in payments.
+//! If no validator answers, the bounds only widen.
 
 use crate::{
     Error, Merchant,
@@ -58,15 +60,15 @@ pub async fn mark_opening(books: &Books, client: &Client, account: Address) -> R
     let Ok(Some(reckoning)) = timeout(MARK_TIMEOUT, ask).await else {
         return Ok(());
     };
-    let mut marks = Default::default();
-    reckoning.add_marks(&mut marks);
-    books.mark_opening(marks).await
+    books.mark_opening(&reckoning).await
 }
 
 /// One read, and the payments that bear on it.
 pub struct Proof<'a> {
     merchant: &'a Merchant,
+    /// When the read began, by the time of day and by the steady clock.
     began: Millis,
+    started: Instant,
     before: Totals,
     progress: Progress,
     reckoning: Reckoning,
@@ -80,10 +82,12 @@ pub struct Proof<'a> {
     maybe_found: Vec<Paid>,
     /// The payments that the ledger may have lost.
     maybe_lost: Vec<Paid>,
+    /// Those that it has lost for good, since rivals have settled their slots.
+    replaced: BTreeSet<Paid>,
     /// What validators have yet to be asked about.
     unasked: Vec<Slot>,
-    /// Whether they answered the last time, if they have been asked.
-    was_answered: Option<bool>,
+    /// Whether they answered the last time.
+    was_answered: bool,
 }
 
 impl<'a> Proof<'a> {
@@ -91,7 +95,7 @@ impl<'a> Proof<'a> {
     pub async fn begin(merchant: &'a Merchant) -> Result<Self, Error> {
         // In this order: whatever the books hold now was certified before the read begins.
         let (before, mut progress) = merchant.books.progress().await?;
-        let began = now();
+        let (began, started) = (now(), Instant::now());
         (merchant.unanswered_since).send_modify(|since| _ = since.get_or_insert_with(Instant::now));
         let reckoning = merchant.client.reckon(merchant.config.account).await?;
         merchant.unanswered_since.send_replace(None);
@@ -113,6 +117,7 @@ impl<'a> Proof<'a> {
                 .saturating_sub(sum(unsure.iter().copied())),
             merchant,
             began,
+            started,
             before,
             progress,
             reckoning,
@@ -121,31 +126,38 @@ impl<'a> Proof<'a> {
             maybe_old: Vec::new(),
             maybe_found: Vec::new(),
             maybe_lost: Vec::new(),
-            was_answered: None,
+            replaced: BTreeSet::new(),
+            was_answered: false,
         };
-        if proof.progress.exceeds_ledger {
-            proof.question_the_latest().await?;
+        proof.take_payments().await?;
+        proof.ask().await;
+        let has_restarted = !proof.reckoning.has_run_since(&proof.progress.numberings);
+        if has_restarted || proof.progress.exceeds_ledger {
+            proof.question_the_latest(has_restarted).await?;
         }
         Ok(proof)
     }
 
-    /// Takes as unsure the payments that were lost at the last read, and all the latest if those do not explain this one.
-    async fn question_the_latest(&mut self) -> Result<(), Error> {
+    /// Takes as unsure the payments that were lost at the last read, and all the latest if others may have been since.
+    async fn question_the_latest(&mut self, has_restarted: bool) -> Result<(), Error> {
+        let books = &self.merchant.books;
         let counters = self.reckoning.balance.counters;
         let mut lost = BTreeSet::from_iter(self.progress.lost.iter().copied());
+        self.replaced = books.replaced_payments().await?;
+        lost.extend(&self.replaced);
         let expected = self.before.explained() + self.before.missing;
-        if lost.is_empty() || counters.credited + sum(lost.clone()) < expected {
-            let last = [self.last_before().into()];
-            let latest: Vec<Payment> = self.merchant.books.select(LATEST, &last).await?;
+        if has_restarted || lost.is_empty() || counters.credited + sum(lost.clone()) < expected {
+            let latest: Vec<Payment> = books.select(LATEST, &[self.last_before().into()]).await?;
             lost.extend(latest.iter().map(|it| (it.slot(), it.amount)));
         }
         self.maybe_lost = Vec::from_iter(lost.clone());
 
-        self.take_payments().await?;
         self.unsure.iter().for_each(|paid| _ = lost.remove(paid));
         self.sure = self.sure.saturating_sub(sum(lost.clone()));
         self.unasked.extend(lost.iter().map(|&(slot, _)| slot));
         self.unsure.extend(lost);
+        // Validators place a slot, whichever transfer has settled it.
+        self.unsure.retain(|paid| !self.replaced.contains(paid));
         Ok(())
     }
 
@@ -165,7 +177,7 @@ impl<'a> Proof<'a> {
     /// Whether payments that are still on their way may be all that keeps it from a proof.
     pub fn may_improve(&self) -> bool {
         let most = self.lack().at_most.saturating_add_unsigned(self.found());
-        self.was_answered != Some(false) && most.saturating_sub_unsigned(self.before.missing) > 0
+        self.was_answered && most.saturating_sub_unsigned(self.before.missing) > 0
     }
 
     /// The least and the most that the books are shown to count twice.
@@ -218,7 +230,7 @@ impl<'a> Proof<'a> {
         if is_answered {
             self.unasked.clear();
         }
-        self.was_answered = Some(is_answered);
+        self.was_answered = is_answered;
     }
 
     /// The last payment that the books held when the read began.
@@ -249,7 +261,7 @@ impl<'a> Proof<'a> {
     }
 
     /// Draws the conclusions: for overdue invoices, and for any other if it `judges_any`.
-    pub async fn end(mut self, judges_any: bool) -> Result<Comparison, Error> {
+    pub async fn end(self, judges_any: bool) -> Result<Comparison, Error> {
         let is_flagged = self.reckoning.balance.counters.undecided;
         let undecided = match is_flagged
             && (judges_any || self.merchant.books.has_overdue_invoice(self.began).await?)
@@ -259,16 +271,10 @@ impl<'a> Proof<'a> {
         };
 
         let lack = self.lack();
-        let needs_marks = self.unshown_opening() > 0 || lack.at_least > 0;
-        if needs_marks && self.was_answered.is_none() {
-            self.ask().await;
-        }
-
         let mut progress = self.progress.clone();
         progress.compared = self.number;
         self.note_settled(&mut progress);
-        progress.lost = std::mem::take(&mut self.maybe_lost);
-        progress.lost.retain(|it| !self.reckoning.is_settled(it.0));
+        self.note_lost(&mut progress);
         let suspected = self.note_suspects(&mut progress);
 
         let most = lack.at_most.max(lack.at_least);
@@ -283,6 +289,7 @@ impl<'a> Proof<'a> {
             marks,
             undecided,
             began: self.began,
+            overdue_by: (self.merchant.clock.reached_at(self.started)).map(|it| it.min(self.began)),
             credited: self.reckoning.balance.counters.credited,
             before: self.before,
             lack,
@@ -301,10 +308,30 @@ impl<'a> Proof<'a> {
         }
     }
 
+    /// Until the books are known to exceed the ledger, only an honest witness's word shows that a payment is lost. Without
+    /// that the old numberings are kept, so that the next read asks again.
+    fn note_lost(&self, progress: &mut Progress) {
+        let reckoning = &self.reckoning;
+        let is_open = |paid: &Paid| self.replaced.contains(paid) || !reckoning.is_settled(paid.0);
+        let is_lost = |paid: &Paid| {
+            self.progress.exceeds_ledger
+                || (!reckoning.balance.counters.undecided && reckoning.is_left_out(paid.0))
+        };
+        let open = self.maybe_lost.iter().copied().filter(is_open);
+        let (lost, unknown): (Vec<_>, Vec<_>) = open.partition(is_lost);
+        progress.lost = lost;
+        if unknown.is_empty() {
+            reckoning.renew(&mut progress.numberings);
+        }
+    }
+
     /// Says how much the new suspects could cover.
     fn note_suspects(&self, progress: &mut Progress) -> u128 {
-        let marks = &mut progress.opening.1;
-        self.reckoning.add_marks(marks);
+        progress.add_opening_marks(&self.reckoning);
+        let is_old = |paid: &Paid| self.reckoning.is_before(&progress.at_opening, paid.0);
+        progress.proved_old += sum(self.maybe_old.iter().copied().filter(is_old));
+
+        let marks = &progress.opening.1;
         let is_suspect = |paid: &Paid| !self.reckoning.is_after(marks, paid.0);
         let new: Vec<_> = self.maybe_old.iter().copied().filter(is_suspect).collect();
 

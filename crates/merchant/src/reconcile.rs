@@ -76,31 +76,29 @@ async fn counted_twice(merchant: &Merchant, totals: &Totals) -> Result<(u128, u1
     Ok(proof.counted_twice())
 }
 
-/// Makes the read that can show a cancelled `invoice` to have been unpaid, if that is wanted. Whatever is paid once this has
-/// succeeded is late for certain.
-pub async fn check_cancellation(merchant: &Merchant, invoice: Reference) -> Result<(), Error> {
-    if !merchant.books.is_cancelled_unproved(invoice).await? {
+/// Makes the read that can show cancelled `invoices` to have been unpaid, if that is wanted. Whatever is paid once this
+/// has succeeded is late for certain.
+pub async fn check_cancellations(merchant: &Merchant, invoices: &[Reference]) -> Result<(), Error> {
+    let unproved = merchant.books.cancelled_unproved(invoices).await?;
+    if unproved.is_empty() {
         return Ok(());
     }
-    let compare = async {
-        let mut proof = Proof::begin(merchant).await?;
-        is_brought(&mut proof, FEED_TIMEOUT).await?;
-        proof.end(true).await
-    };
+    let mut proof = Proof::begin(merchant).await?;
+    is_brought(&mut proof, FEED_TIMEOUT).await?;
+    let comparison = proof.end(true).await?;
+    (merchant.books.judge_cancellations(&unproved, &comparison)).await
+}
+
+/// The same, for a caller who waits. What this gives up, `late_refunds.rs` does once a quorum answers.
+pub async fn check_cancellation(merchant: &Merchant, invoice: Reference) -> Result<(), Error> {
     // In an outage, only the first cancellations wait.
     let asked = merchant
         .unanswered_since
         .borrow()
         .unwrap_or_else(Instant::now);
-    match timeout_at(asked + CANCELLATION_TIMEOUT, compare).await {
-        Ok(comparison) => {
-            merchant
-                .books
-                .judge_cancellation(invoice, &comparison?)
-                .await
-        }
-        Err(_) => Ok(()),
-    }
+    let invoices = [invoice];
+    let check = check_cancellations(merchant, &invoices);
+    (timeout_at(asked + CANCELLATION_TIMEOUT, check).await).unwrap_or(Ok(()))
 }
 
 /// Reconciles every few seconds.
@@ -123,8 +121,9 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
             is_brought(&mut proof, SEARCH_TIMEOUT).await?;
         }
 
-        let comparison = proof.end(false).await?;
-        earlier_receipts::look_for(&merchant, comparison.began).await?;
+        let mut comparison = proof.end(false).await?;
+        let undated = earlier_receipts::look_for(&merchant, comparison.began).await?;
+        comparison.undecided.extend(undated);
         let is_noted = books.reconcile(&comparison).await?;
         if is_noted || !is_short {
             merchant.is_searching.store(false, SeqCst);
@@ -138,8 +137,8 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         let is_wanted = comparison.missing() > 0 || comparison.may_be_covered();
         search = is_wanted.then(|| search.unwrap_or_else(start_search));
 
-        if is_noted {
-            books.close_overdue_invoices(&comparison).await?;
+        if let Some(time) = comparison.overdue_by.filter(|_| is_noted) {
+            books.close_overdue_invoices(&comparison, time).await?;
             books.reconcile_loss(&comparison).await?;
         }
         sleep(INTERVAL).await;

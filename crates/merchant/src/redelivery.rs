@@ -56,6 +56,7 @@ async fn payments(merchant: &Merchant) -> Result<(), Error> {
         ..Filter::default()
     };
     let mut dust = books.dust_receipts().await?;
+    let replaced = books.replaced_payments().await?;
     while books.last_progress().await?.exceeds_ledger {
         let page: Vec<Payment> = books.list(&filter).await?;
         let Some(oldest) = page.last() else {
@@ -68,9 +69,26 @@ async fn payments(merchant: &Merchant) -> Result<(), Error> {
                 None => books.receipt(payment).await,
             };
             merchant.deliver_again(receipt).await;
+            if !replaced.contains(&(payment.slot(), payment.amount))
+                && is_replaced(merchant, payment).await
+            {
+                tracing::error!("payment {} is lost, and its slot is spent", payment.id);
+                books.note_replaced(payment).await?;
+            }
         }
     }
     Ok(())
+}
+
+/// Whether another transfer has been certified for its slot since. No delivery then brings it back.
+async fn is_replaced(merchant: &Merchant, payment: &Payment) -> bool {
+    let Ok(receipt) = merchant.client.receipt(payment.slot()).await else {
+        return false;
+    };
+    let transfer = receipt.transfer();
+    let terms = (transfer.recipient, transfer.amount, transfer.reference);
+    terms != (merchant.config.account, payment.amount, payment.reference)
+        && receipt.certificate.header.issued > payment.made_at
 }
 
 async fn payouts(merchant: &Merchant) -> Result<(), Error> {

@@ -7,7 +7,7 @@
 
 mod reckoning;
 
-pub use reckoning::{Lack, Marks, Reckoning};
+pub use reckoning::{Lack, Marks, Numberings, Reckoning};
 
 use crate::{
     Digest, Invalid, Network, Nonce, Signed, Slot, Statement, Verify, crypto::tag, encode, marked,

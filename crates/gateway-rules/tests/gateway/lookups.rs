@@ -1,8 +1,8 @@
 //! Z1003 and its kin. A lookup ends in time, and says no more than the validators that answered can show.
 
 use crate::{backlog::set_links, scripted::Role, world::World};
-use lantern_gateway_rules::{Call, Effect, Input, Settings};
-use lantern_protocol::{SignedTransfer, api::Code};
+use lantern_gateway_rules::{Call, Effect, Input, Response, Settings};
+use lantern_protocol::{Batch, SignedTransfer, api::Code};
 
 /// Only the last validator keeps the transfer's receipt.
 fn archived() -> (World, SignedTransfer) {
@@ -180,4 +180,34 @@ fn a_sibling_calls_a_receipt_gone_just_when_its_home_does() {
         assert_eq!(world.codes(), [Code::ReceiptExpired]);
         assert_eq!(world.unconfirmed[0].1.is_out_of_reach(), is_out_of_reach);
     }
+}
+
+/// Z1875. The liar is the nearest, and one honest validator was away until the second certificate.
+#[test]
+fn the_earliest_receipt_is_that_of_a_quorum_whatever_a_liar_shows() {
+    let mut world = World::new(4, 20);
+    let paid = world.transfer(1, 0, 2, 7);
+    world.submit(0, 1, vec![paid]);
+    world.run(1_000);
+    let first = world.last.as_ref().unwrap().certificate.header.issued;
+    for late in 0..2 {
+        let again = Batch::new(first + 500, vec![paid.transfer], <_>::default());
+        world.validators[late].show_only(again.unwrap());
+        world.round_trips[late] = 2;
+    }
+    let earliest = |world: &mut World| {
+        let answer = world.call(Call::EarliestReceipt(paid.transfer.slot()));
+        answer.map_err(|failure| failure.code).map(|it| match it {
+            Response::Receipt(receipt) => receipt.certificate.header.issued,
+            other => panic!("{other:?}"),
+        })
+    };
+    assert_eq!(earliest(&mut world), Ok(first));
+    world.validators[2].keeps = false;
+    assert_eq!(earliest(&mut world), Ok(first));
+    world.cast(3..4, Role::Dark);
+    assert_eq!(earliest(&mut world), Err(Code::Unavailable));
+    world.cast(3..4, Role::Honest);
+    world.validators[3].keeps = false;
+    assert_eq!(earliest(&mut world), Err(Code::ReceiptExpired));
 }

@@ -516,6 +516,16 @@ impl Scripted {
         None
     }
 
+    /// Has it show only `batch`, as if a quorum had voted on that.
+    pub fn show_only(&mut self, batch: Batch) {
+        let header = batch.header();
+        let vote = |id| Vote::new(&self.network, id, &validator_key(id), &header, Vec::new());
+        let votes = (0..self.network.quorum() as ValidatorId)
+            .map(vote)
+            .collect();
+        self.feed = vec![(Arc::new(batch), Certificate { header, votes })];
+    }
+
     pub fn locks(&self) -> usize {
         self.signed.len()
     }

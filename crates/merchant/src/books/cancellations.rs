@@ -4,8 +4,9 @@
 //! marked as unproved, until a read that began after it shows that the price had not come.
 
 use super::{Books, Comparison, Write, sql};
-use crate::{Error, Invoice};
+use crate::{Error, Invoice, records::HistoryCursor};
 use lantern_protocol::Reference;
+use std::collections::HashSet;
 
 /// The values of that mark.
 const UNPROVED: u128 = 1;
@@ -22,25 +23,36 @@ impl Write<'_> {
 }
 
 impl Books {
-    /// Whether `invoice` was cancelled, and no read has shown that it was unpaid then.
-    pub async fn is_cancelled_unproved(&self, invoice: Reference) -> Result<bool, Error> {
-        Ok(self.mark(&mark_of(invoice)).await? == UNPROVED)
+    /// Those of `invoices` that were cancelled, and that no read has shown to have been unpaid then.
+    pub async fn cancelled_unproved(
+        &self,
+        invoices: &[Reference],
+    ) -> Result<Vec<Reference>, Error> {
+        let names = Vec::from_iter(invoices.iter().copied().map(mark_of));
+        let mut marks = self.find::<HistoryCursor>(&names).await?;
+        marks.retain(|mark| mark.cursor.parse() == Ok(UNPROVED));
+        let unproved: HashSet<_> = marks.into_iter().map(|mark| mark.id).collect();
+        let is_unproved = |id: &Reference| unproved.contains(&mark_of(*id));
+        Ok(invoices.iter().copied().filter(is_unproved).collect())
     }
 
-    /// Notes that it was unpaid, if `comparison`, which began after the cancellation, shows that.
-    pub async fn judge_cancellation(
+    /// Notes which of them were unpaid, by `comparison`, which began after their cancellations.
+    pub async fn judge_cancellations(
         &self,
-        id: Reference,
+        invoices: &[Reference],
         comparison: &Comparison,
     ) -> Result<(), Error> {
         let mut write = self.write().await?;
-        let found = sql::find::<Invoice>(&mut write.db, "id", &[id]).await?;
-        let is_short = |it: &Invoice| it.received + comparison.most_lacking() < it.amount.into();
-        let is_unpaid = found.iter().any(is_short) && !comparison.undecided.contains(&id);
-        if !is_unpaid || write.awaits_instances() || write.totals.era != comparison.before.era {
-            return write.rollback().await;
+        write.needs_every_log()?;
+        if write.totals.era != comparison.before.era {
+            return Err(Error::CatchingUp);
         }
-        write.raise(&mark_of(id), UNPAID).await?;
+        for invoice in sql::find::<Invoice>(&mut write.db, "id", invoices).await? {
+            let is_short = invoice.received + comparison.most_lacking() < invoice.amount.into();
+            if is_short && !comparison.undecided.contains(&invoice.id) {
+                write.raise(&mark_of(invoice.id), UNPAID).await?;
+            }
+        }
         write.commit().await
     }
 }

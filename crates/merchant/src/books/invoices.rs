@@ -2,7 +2,7 @@
 
 use super::{Books, Write, sql};
 use crate::{Error, Invoice, Status, Terms};
-use lantern_protocol::Reference;
+use lantern_protocol::{Millis, Reference};
 use std::collections::HashMap;
 
 /// Picks the invoices that are held open past their deadline.
@@ -12,6 +12,8 @@ pub const HELD: &str = "hold IS NOT NULL";
 pub struct Order {
     pub terms: Terms,
     pub idempotency_key: Option<String>,
+    /// How far this machine's clock is behind, if it is wrong. The payer would lose that much time.
+    pub clock_lag: Millis,
 }
 
 impl Books {
@@ -41,6 +43,7 @@ impl Books {
         for Order {
             terms,
             idempotency_key: key,
+            clock_lag,
         } in orders
         {
             answers.push(match key.as_ref().and_then(|key| known.get(key)) {
@@ -55,6 +58,7 @@ impl Books {
                     Ok(invoice.clone())
                 }
                 Some(_) => Err(Error::KeyReused),
+                None if *clock_lag > terms.expires_in * 1000 / 2 => Err(Error::ClockWrong),
                 None => {
                     let invoice = Invoice {
                         position: write.position(),

@@ -7,7 +7,7 @@
 //! - It was opened after the last *doubt*, and every read since has shown that nothing more is lacking. An invoice's id is
 //!   random, so no payment can name it before it exists. So one lost receipt holds only the invoices of its time.
 //!
-//! Any other is held open, and so is one that an undecided payment names. No clock, feed or gateway has a say in that.
+//! Any other is held open, and so is one that an undecided payment names. No feed or gateway has a say in that.
 
 use super::{Books, Write, sql};
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     records::{DepositLink, HistoryCursor, Kind, Payment, Totals},
     send_log::Opening,
 };
-use lantern_protocol::{Lack, Marks, Millis, Reference, Slot};
+use lantern_protocol::{Lack, Marks, Millis, Numberings, Reckoning, Reference, Slot};
 use serde::{Deserialize, Serialize};
 use sqlx::AnyConnection;
 use std::collections::HashSet;
@@ -72,15 +72,33 @@ pub struct Progress {
     /// Those of them that are known, and that no quorum has settled since.
     #[serde(default)]
     pub lost: Vec<(Slot, u64)>,
+    /// The validators' numberings when the ledger was last known to have lost no others.
+    #[serde(default)]
+    pub numberings: Numberings,
+    /// Where validators stood while they had credited just the opening balance, and the sum of the payments from before that.
+    #[serde(default)]
+    pub at_opening: Marks,
+    #[serde(default)]
+    pub proved_old: u128,
 }
 
 impl Progress {
     /// Begins again with `marks`, since the opening balance of `totals` may hold any payment so far. Each start raises a doubt.
     pub fn reopen(&mut self, totals: &Totals, marks: Marks) {
+        if totals.opening_balance < self.opening.0 {
+            (self.at_opening, self.proved_old) = Default::default();
+        }
         self.opening = (totals.opening_balance, marks);
         if self.round > 0 {
             self.given_up_at = self.given_up_at.max(totals.doubted_at);
         }
+    }
+
+    /// Takes marks from each witness that has given none since it started.
+    pub fn add_opening_marks(&mut self, reckoning: &Reckoning) {
+        let (balance, marks) = &mut self.opening;
+        reckoning.add_marks(marks);
+        reckoning.add_marks_if(&mut self.at_opening, |credited| credited == *balance);
     }
 
     /// How much more of the opening balance `totals` count twice, if every suspect is old.
@@ -119,6 +137,8 @@ async fn keep(db: &mut AnyConnection, progress: &Progress) -> Result<(), Error> 
 pub struct Comparison {
     /// When the read began.
     pub began: Millis,
+    /// The deadlines before this had passed then, by the network's clock too. There is none unless the clocks agree.
+    pub overdue_by: Option<Millis>,
     /// The totals then. The read says nothing of books that have been restored since.
     pub before: Totals,
     /// All that the account had been credited, by the read.
@@ -127,7 +147,7 @@ pub struct Comparison {
     pub lack: Lack,
     /// Whether they may lack a payment that they did not at the last doubt.
     pub raises_doubt: bool,
-    /// The references of payments that the read may have left out, since their senders equivocated.
+    /// The references of payments that no sum can judge: the read may have left them out, or their dates are in doubt.
     pub undecided: HashSet<Reference>,
     /// Where its witnesses stood.
     pub marks: Marks,
@@ -232,11 +252,12 @@ impl Books {
         progress(&mut *self.readers.acquire().await?, &totals).await
     }
 
-    /// Notes `marks` from a read that began after the opening balance was set.
-    pub async fn mark_opening(&self, marks: Marks) -> Result<(), Error> {
+    /// Notes the marks of a read that began after the opening balance was set.
+    pub async fn mark_opening(&self, reckoning: &Reckoning) -> Result<(), Error> {
         let mut write = self.write().await?;
         let mut kept = progress(&mut write.db, &write.totals.clone()).await?;
-        kept.reopen(&write.totals, marks);
+        kept.reopen(&write.totals, Marks::default());
+        kept.add_opening_marks(reckoning);
         keep(&mut write.db, &kept).await?;
         write.commit().await
     }
@@ -285,7 +306,11 @@ impl Books {
             || !next.lost.is_empty();
         // The read that first shows that proves nothing else. The next asks which payments are lost.
         let is_valid = comparison.progress.exceeds_ledger || !next.exceeds_ledger;
-        if is_valid && !comparison.is_blind() && comparison.missing() == 0 {
+        // An old payment that leaves no surplus is covering one that the books lack. The next read reports that.
+        let proved_old = next.proved_old.min(totals.opening_balance);
+        let is_covering = proved_old > counted_twice;
+        let counted_twice = counted_twice.max(proved_old);
+        if is_valid && !comparison.is_blind() && comparison.missing() == 0 && !is_covering {
             next.whole_at = comparison.began;
         }
         if counted_twice > totals.counted_twice && !has_gone_back {
@@ -336,12 +361,16 @@ impl Books {
             .is_empty())
     }
 
-    /// Expires or holds each open invoice whose deadline had passed when the read began.
-    pub async fn close_overdue_invoices(&self, comparison: &Comparison) -> Result<(), Error> {
+    /// Expires or holds each open invoice whose deadline had passed by `time`, which is before the read began.
+    pub async fn close_overdue_invoices(
+        &self,
+        comparison: &Comparison,
+        time: Millis,
+    ) -> Result<(), Error> {
         let totals = self.totals().await?;
         let mut after = (0, String::new());
         loop {
-            let values = [comparison.began.into(), after.0.into(), after.1.into()];
+            let values = [time.into(), after.0.into(), after.1.into()];
             let mut page: Vec<Invoice> = self.select(OVERDUE, &values).await?;
             let Some(last) = page.last() else {
                 return Ok(());

@@ -59,7 +59,7 @@ impl Books {
     pub async fn may_be_paid_in_time(&self, invoice: &Invoice) -> Result<bool, Error> {
         let has_price = invoice.received >= invoice.amount.into();
         Ok(self.mark(&unproved_mark(invoice)).await? > 0
-            || (has_price && self.is_cancelled_unproved(invoice.id).await?))
+            || (has_price && !self.cancelled_unproved(&[invoice.id]).await?.is_empty()))
     }
 }
 

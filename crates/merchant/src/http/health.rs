@@ -117,14 +117,25 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
         found.map(|found| !found.is_empty())
     };
 
+    let has_compared = totals.reconciled_at != merchant.outdated_comparison;
     let checks = [
+        (
+            merchant.clock.is_wrong(),
+            "This machine's clock differs from the validators', so no invoice expires.",
+            "metrics",
+        ),
+        (
+            has_compared && merchant.clock.offset().is_none(),
+            "No gateway has shown the validators' clocks, so no invoice expires.",
+            "metrics",
+        ),
         (
             totals.reconciled_at < Some(stale),
             "The books have not been compared with a quorum lately.",
             "account",
         ),
         (
-            is_searching || totals.reconciled_at == merchant.outdated_comparison,
+            is_searching || !has_compared,
             "It is not known yet whether the books hold every payment.",
             "account",
         ),
@@ -278,6 +289,14 @@ pub async fn metrics(State(merchant): Service, caller: Key) -> Result<impl IntoR
 
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
+    }
+
+    if let Some(offset) = merchant.clock.offset() {
+        registry.register(
+            "clock_offset_seconds",
+            "How far this machine's clock is ahead of the validators', to within a second or two",
+            ConstGauge::new(offset as f64 / 1000.0),
+        );
     }
 
     let mut text = String::new();

@@ -1,10 +1,11 @@
-//! What a clock that was ahead leaves in the books.
+//! What a wrong clock does, and what it leaves in the books.
 
 use crate::{
     gateway::now,
     shop::{Shop, eventually},
 };
 use lantern_merchant::records::Amount;
+use serde_json::json;
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -59,4 +60,61 @@ async fn a_webhook_is_delivered_once_the_clock_is_right_again() {
     shop.start().await;
     let is_taken = || shop.attempts.borrow().iter().any(|attempt| attempt.2);
     eventually(async || is_taken().then_some(())).await;
+}
+
+impl Shop {
+    /// Restarts it, with each gateway saying that the validators' clocks are so far ahead of its own.
+    async fn restart_with_clocks(&mut self, offsets: [i64; 2]) {
+        self.stop().await;
+        for (gateway, offset) in self.gateways.iter().zip(offsets) {
+            gateway.clock_offset.send_replace(offset);
+        }
+        self.start().await;
+    }
+}
+
+/// Z3105.
+#[tokio::test]
+async fn a_clock_that_is_ahead_expires_nothing_and_says_so() {
+    let mut shop = Shop::open().await;
+    shop.restart_with_clocks([-2 * HOUR_MS as i64; 2]).await;
+    let id = shop.invoice(1).await;
+    shop.reconciled_after(now() + 1_000).await;
+    let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
+    assert_eq!(invoice["status"], "open");
+    shop.says_once("/health", "clock differs").await;
+    shop.says_once("/v1/metrics", "lantern_merchant_clock_offset_seconds 720")
+        .await;
+
+    // One gateway that lies about the time stops nothing.
+    shop.gateways[1].clock_offset.send_replace(0);
+    shop.invoice_once(&id, "status", "expired").await;
+    shop.says_once("/health", "ok\n").await;
+}
+
+#[tokio::test]
+async fn a_clock_that_is_a_little_ahead_waits_for_the_networks() {
+    let mut shop = Shop::open().await;
+    shop.restart_with_clocks([-6_000; 2]).await;
+    let id = shop.invoice(1).await;
+    let invoice = shop.invoice_once(&id, "status", "expired").await;
+    let [deadline, expired] = ["expires_at", "expired_at"].map(|it| invoice[it].as_u64().unwrap());
+    assert!(expired >= deadline + 6_000, "{invoice}");
+}
+
+#[tokio::test]
+async fn a_clock_that_is_behind_opens_no_invoice_that_nobody_could_pay() {
+    let mut shop = Shop::open().await;
+    let terms = json!({"amount": "1000"});
+    let earlier = shop.post("/v1/invoices", "earlier", terms.clone()).await;
+    shop.restart_with_clocks([1_200_000; 2]).await;
+    shop.says_once("/health", "clock differs").await;
+
+    let refusal = shop.post("/v1/invoices", "new", terms.clone()).await;
+    assert!(refusal["detail"].as_str().unwrap().contains("clock"));
+    let repeat = shop.insist("/v1/invoices", "earlier", terms).await;
+    assert_eq!(repeat["id"], earlier["id"]);
+    let long = shop.invoice(86_400).await;
+    shop.pay(&long, 1000);
+    shop.invoice_once(&long, "status", "paid").await;
 }

@@ -214,3 +214,26 @@ async fn a_price_goes_back_only_if_a_read_shows_that_it_came_after_the_cancellat
         shop.invoice_once(&id, "exception", "overlooked").await;
     }
 }
+
+/// Z2281.
+#[tokio::test]
+async fn a_price_goes_back_though_its_invoice_was_cancelled_in_an_outage() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.refund_late = true;
+    let connected = shop.disconnect().await;
+    let log = shop.send_log("a").join("entries-0000000000");
+    let is_logged = async |text: &str| {
+        let has_it = || std::fs::read_to_string(&log).unwrap().contains(text);
+        eventually(async || has_it().then_some(())).await
+    };
+    is_logged("refund_late").await;
+    let id = shop.invoice(900).await;
+    let path = format!("/v1/invoices/{id}/cancel");
+    shop.insist(&path, "k", json!({})).await;
+
+    shop.client = connected;
+    shop.restart().await;
+    is_logged(&format!(r#""cancelled {id}":2"#)).await;
+    shop.pay(&id, 1_000);
+    shop.invoice_once(&id, "refunded", "1000").await;
+}

@@ -25,11 +25,19 @@ impl Shop {
     }
 
     /// The invoice, once it is held or closed.
-    async fn verdict(&self, id: &str) -> Value {
+    pub async fn verdict(&self, id: &str) -> Value {
         self.hold_all_reads(false);
         let path = format!("/v1/invoices/{id}");
         let is_judged = |it: &Value| it["status"] != "open" || !it["hold"].is_null();
         eventually(async || Some(self.get(&path).await).filter(is_judged)).await
+    }
+
+    /// Validators accept the loss of a payment, and its payer uses the slot to pay someone else.
+    fn spend_again(&self, lost: Transfer) {
+        let recipient = key(8).address();
+        let rival = Transfer { recipient, ..lost };
+        (self.committee.ledger).send_modify(|it| _ = it.insert(lost.slot(), rival));
+        self.committee.places.lock().unwrap().restart();
     }
 
     /// Has a customer who equivocated pay 10.00 for `reference`. Reads leave that out, and are flagged.
@@ -113,7 +121,7 @@ async fn an_invoice_whose_own_payment_is_undecided_is_held_alone() {
 }
 
 #[tokio::test]
-async fn through_gateways_that_are_too_old_an_invoice_expires_only_at_a_pause() {
+async fn an_invoice_is_held_while_no_gateway_says_which_payments_a_read_counted() {
     let shop = Shop::open().await;
     let set_old = |gateway: usize, is_old| shop.gateways[gateway].is_old.store(is_old, Relaxed);
     set_old(0, true);
@@ -123,11 +131,13 @@ async fn through_gateways_that_are_too_old_an_invoice_expires_only_at_a_pause() 
     let first = shop.invoice(1).await;
     assert_eq!(shop.verdict(&first).await["status"], "open");
     shop.never_pause(false);
-    shop.invoice_once(&first, "status", "expired").await;
+    shop.linger().await;
+    assert_eq!(shop.verdict(&first).await["status"], "open");
 
-    // One gateway that has been upgraded is enough.
+    // One gateway that says is enough.
     shop.never_pause(true);
     set_old(1, false);
+    shop.invoice_once(&first, "status", "expired").await;
     let second = shop.invoice(1).await;
     shop.invoice_once(&second, "status", "expired").await;
 }
@@ -228,10 +238,20 @@ async fn a_blocked_payment_whose_receipt_is_withheld_holds_its_invoice() {
     );
 }
 
+/// Z170.
+#[tokio::test]
+async fn an_old_payment_does_not_stand_in_for_a_hidden_deposit() {
+    assert_hidden_deposit_is_reported(false).await;
+}
+
 /// This much of Z170 is open.
 #[tokio::test]
 #[should_panic(expected = "a hidden deposit went unreported")]
-async fn an_old_payment_does_not_stand_in_for_a_hidden_deposit() {
+async fn an_old_payment_that_validators_cannot_place_does_not_stand_in_for_a_hidden_deposit() {
+    assert_hidden_deposit_is_reported(true).await;
+}
+
+async fn assert_hidden_deposit_is_reported(validators_restart: bool) {
     let (mut shop, old) = Shop::with_an_opening_balance().await;
     let link = shop
         .insist(
@@ -243,6 +263,9 @@ async fn an_old_payment_does_not_stand_in_for_a_hidden_deposit() {
     shop.stop().await;
     shop.committee
         .certify(shop.transfer(link["id"].as_str().unwrap(), 5000), now());
+    if validators_restart {
+        shop.committee.places.lock().unwrap().restart();
+    }
     shop.show(&old);
     shop.start().await;
     shop.once("/v1/account", "received", "5000").await;
@@ -295,9 +318,40 @@ async fn a_payment_that_the_ledger_has_lost_covers_no_new_one() {
     );
 }
 
+#[tokio::test]
+async fn a_loss_that_no_read_has_shown_covers_no_new_payment() {
+    assert_held_after_a_loss(1_000, false).await;
+}
+
+/// Z2280.
+#[tokio::test]
+async fn a_lost_payment_whose_slot_is_spent_again_holds_no_later_invoice_and_covers_none() {
+    let mut shop = Shop::funded(1_000).await;
+    let lost = *shop.pay(NO_REFERENCE, 1_000).transfer();
+    shop.once("/v1/account", "received", "2000").await;
+    shop.linger().await;
+    shop.stop().await;
+    shop.spend_again(lost);
+    shop.start().await;
+
+    let unpaid = shop.invoice(1).await;
+    shop.invoice_once(&unpaid, "status", "expired").await;
+    shop.says_once("/health", "The ledger lacks").await;
+    let (paid, _) = shop.invoice_paid_in_secret().await;
+    assert_eq!(shop.verdict(&paid).await["hold"], "payment_missing");
+}
+
 /// This much of Z2142 is open.
 #[tokio::test]
 #[should_panic(expected = "a lost payment covered a new one")]
-async fn a_loss_that_no_read_has_shown_covers_no_new_payment() {
-    assert_held_after_a_loss(1_000, false).await;
+async fn a_loss_that_no_read_has_shown_covers_no_new_payment_though_its_slot_is_spent_again() {
+    let shop = Shop::funded(1_000).await;
+    let lost = *shop.pay(NO_REFERENCE, 1_000).transfer();
+    shop.once("/v1/account", "received", "2000").await;
+    shop.linger().await;
+    shop.committee.defers_reads.send_replace(true);
+    shop.spend_again(lost);
+    let (id, _) = shop.invoice_paid_in_secret().await;
+    let status = &shop.verdict(&id).await["status"];
+    assert_eq!(status, "open", "a lost payment covered a new one");
 }

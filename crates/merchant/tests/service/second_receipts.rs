@@ -86,9 +86,9 @@ async fn refund_late_leaves_a_price_that_may_have_been_paid_in_time() {
     shop.invoice_once(&id, "exception", "overlooked").await;
 }
 
-/// The status of an invoice that was paid in time while the shop was down, and then certified again. Gateways give what a liar
-/// tells them, and any indexer has the first receipt.
-async fn status_after_a_liar(has_indexer: bool) -> Value {
+/// A stopped shop, its invoice that was paid in time and then certified again, and the first receipt. Its feeds, and
+/// ordinary lookups, give what a liar tells them.
+async fn after_a_liar() -> (Shop, String, Receipt) {
     let mut shop = Shop::open().await;
     let connected = shop.disconnect().await;
     let id = shop.invoice(1).await;
@@ -97,37 +97,48 @@ async fn status_after_a_liar(has_indexer: bool) -> Value {
     let early = shop.committee.certify(transfer, opened);
     eventually(async || (now() > opened + 1_000).then_some(())).await;
     shop.show(&shop.committee.certify(transfer, now()));
-    if has_indexer {
-        let receipt = get(async move || Json(early));
-        let indexer = Router::new().route("/v1/accounts/{address}/receipts/{sequence}", receipt);
-        shop.config.indexers = vec![serve(indexer).await];
-    }
     shop.client = connected;
+    (shop, id, early)
+}
+
+/// Starts it, and gives the invoice once it is held or closed.
+async fn verdict(shop: &mut Shop, id: &str) -> Value {
     shop.start().await;
-    let path = format!("/v1/invoices/{id}");
-    eventually(async || {
-        shop.get(&path)
-            .await
-            .get("status")
-            .filter(|&it| it == "paid" || it == "expired")
-            .cloned()
-    })
-    .await
+    shop.verdict(id).await
 }
 
 /// Z1875.
 #[tokio::test]
 async fn an_invoice_does_not_expire_while_an_indexer_has_a_receipt_that_is_in_time() {
-    assert_eq!(status_after_a_liar(true).await, "paid");
+    let (mut shop, id, early) = after_a_liar().await;
+    let receipt = get(async move || Json(early));
+    let indexer = Router::new().route("/v1/accounts/{address}/receipts/{sequence}", receipt);
+    shop.config.indexers = vec![serve(indexer).await];
+    assert_eq!(verdict(&mut shop, &id).await["status"], "paid");
+}
+
+#[tokio::test]
+async fn an_invoice_does_not_expire_though_a_liar_answers_first_every_time() {
+    let (mut shop, id, early) = after_a_liar().await;
+    (shop.committee.first_receipts).send_replace([(early.transfer().slot(), early)].into());
+    assert_eq!(verdict(&mut shop, &id).await["status"], "paid");
 }
 
 /// This much of Z1875 is open.
 #[tokio::test]
 #[should_panic(expected = "a liar made it late")]
-async fn an_invoice_does_not_expire_though_a_liar_answers_first_every_time() {
-    assert_eq!(
-        status_after_a_liar(false).await,
-        "paid",
-        "a liar made it late"
-    );
+async fn an_invoice_does_not_expire_though_every_gateway_lies_too() {
+    let (mut shop, id, _) = after_a_liar().await;
+    let status = &verdict(&mut shop, &id).await["status"];
+    assert_ne!(status, "expired", "a liar made it late");
+}
+
+/// Z3310.
+#[tokio::test]
+async fn an_invoice_is_held_if_only_a_liar_has_kept_a_receipt_and_that_is_late() {
+    let (mut shop, id, early) = after_a_liar().await;
+    shop.committee.pruned_below.send_replace(u64::MAX);
+    assert_eq!(verdict(&mut shop, &id).await["hold"], "unreconciled");
+    shop.insist("/v1/receipts", "k", json!(early)).await;
+    shop.invoice_once(&id, "status", "paid").await;
 }

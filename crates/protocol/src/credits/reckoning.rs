@@ -38,6 +38,10 @@ struct Mark {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks(BTreeMap<ValidatorId, Mark>);
 
+/// The numbering that each of some validators last named. Keep them, to learn later who has restarted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Numberings(BTreeMap<ValidatorId, Nonce>);
+
 /// What one validator has said.
 #[derive(Clone, Debug)]
 struct Said {
@@ -163,6 +167,26 @@ impl Reckoning {
         places.filter(|(_, place)| place.is_some()).count() >= self.quorum
     }
 
+    /// Whether an honest witness has said that its answer did not count `slot`.
+    pub fn is_left_out(&self, slot: Slot) -> bool {
+        let says_so = |witness: &&ValidatorId| self.has_counted(**witness, slot) == Some(false);
+        self.witnesses.keys().filter(says_so).count() > self.faults
+    }
+
+    /// Whether a quorum still has its `numberings`. No loss has then been accepted since, for that restarts more than `f`.
+    pub fn has_run_since(&self, numberings: &Numberings) -> bool {
+        let is_same = |(validator, said): &(&ValidatorId, &Said)| {
+            numberings.0.get(validator) == Some(&said.numbering)
+        };
+        self.said.iter().filter(is_same).count() >= self.quorum
+    }
+
+    /// Brings `numberings` up to date.
+    pub fn renew(&self, numberings: &mut Numberings) {
+        let named = self.said.iter().map(|(&it, said)| (it, said.numbering));
+        numberings.0.extend(named);
+    }
+
     /// Where each witness stood when it answered, if all have said.
     pub fn marks(&self) -> Option<Marks> {
         let mut marks = Marks::default();
@@ -172,9 +196,20 @@ impl Reckoning {
 
     /// Gives `marks` this read's, for each witness that has none there in its present numbering.
     pub fn add_marks(&self, marks: &mut Marks) {
-        for (&witness, &Said { numbering, read }) in &self.said {
+        self.add_marks_if(marks, |_| true);
+    }
+
+    /// The same, only for the witnesses whose `credited` is `wanted`.
+    pub fn add_marks_if(&self, marks: &mut Marks, wanted: impl Fn(u128) -> bool) {
+        for (&witness, &(_, credited)) in &self.witnesses {
             let kept = marks.0.get(&witness).map(|mark| mark.numbering);
-            if let Some(place) = read.filter(|_| kept != Some(numbering)) {
+            if let Some(&Said {
+                numbering,
+                read: Some(place),
+            }) = self.said.get(&witness)
+                && kept != Some(numbering)
+                && wanted(credited)
+            {
                 marks.0.insert(witness, Mark { numbering, place });
             }
         }
@@ -191,14 +226,24 @@ impl Reckoning {
         self.count_after(marks, slot) == marks.0.len()
     }
 
+    /// Whether an honest validator had settled `slot` by its mark. A place that is forgotten may lie on either side.
+    pub fn is_before(&self, marks: &Marks, slot: Slot) -> bool {
+        let is_before = |place: Option<u64>, mark| place.is_some_and(|it| (1..=mark).contains(&it));
+        self.count_placed(marks, slot, is_before) > self.faults
+    }
+
     fn count_after(&self, marks: &Marks, slot: Slot) -> usize {
-        let is_after = |(validator, place): &(&ValidatorId, &Option<u64>)| {
+        self.count_placed(marks, slot, |place, mark| place.is_none_or(|it| it > mark))
+    }
+
+    /// How many validators give `slot` a place that `fits` their marks.
+    fn count_placed(&self, marks: &Marks, slot: Slot, fits: fn(Option<u64>, u64) -> bool) -> usize {
+        let is_so = |(validator, place): &(&ValidatorId, &Option<u64>)| {
             marks.0.get(validator).is_some_and(|mark| {
-                mark.numbering == self.said[validator].numbering
-                    && place.is_none_or(|place| place > mark.place)
+                mark.numbering == self.said[validator].numbering && fits(**place, mark.place)
             })
         };
         let places = self.places.get(&slot).into_iter().flatten();
-        places.filter(is_after).count()
+        places.filter(is_so).count()
     }
 }
