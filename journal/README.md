@@ -152,6 +152,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Many subscribers, and many accounts](decisions/many-subscribers-and-accounts.md) | Who gives way at a full gateway, and one proof for 1,024 balances. | Partly holds |
 | [A shared send log](decisions/a-shared-send-log.md) | The merchant's log moves to a table outside its machine, so that twins and snapshots lose nothing. | Holds |
 | [The TypeScript wallet at a till](decisions/the-typescript-wallet-at-a-till.md) | Asking the shop, a payment that timed out, the wait before a thaw, and a long history. | Holds |
+| [Statements that do not change](decisions/statements-that-do-not-change.md) | A shop dates each line, and each change of its opening balance, by when it recorded that. | Holds |
 | [Proving the books](decisions/proving-the-books.md) | The shop names its payments, and validators say which a read counted. An invoice expires only on that proof. | Holds |
 | [Lanes](decisions/lanes.md) | A frozen account leaves enough behind for any rival, and goes on at the same address. | Holds |
 | [Ids across lanes](decisions/ids-across-lanes.md) | Why a small invoice needs its payer's word beside a deadlock. | Holds |

@@ -1709,4 +1709,5 @@ The gateway's comparison of sums [was deleted](decisions/a-feed-is-proved-by-its
 
 - `through_gateways_that_are_too_old_an_invoice_expires_only_at_a_pause` demanded that an invoice expire on sums alone, while no gateway says which payments a read counted. That is how Z2142 expires a paid one. `an_invoice_is_held_while_no_gateway_says_which_payments_a_read_counted` demands a hold, and an expiry once one gateway says.
 - `an_invoice_does_not_expire_though_a_liar_answers_first_every_time` was expected to fail, and its gateways had no way to give the first receipt. They now give it to a lookup of the earliest, and it passes. Its old case is `…_though_every_gateway_lies_too`, which is still expected to fail.
+- A statement's default dates are now `recorded`. The tests of receipts' dates in `accounts.rs`, `answers.rs` and for Z1692 ask for `dated=made`, and demand the same. `a_backdated_payment_changes_no_period_that_has_ended` uses the default, and passes. Its old case is `…_by_its_receipts_dates`, which is still expected to fail.
 - `a_round_of_the_scrub_looks_up_every_key_of_a_large_history` was expected to fail, and asked only whether a sample was everything. `a_round_of_the_scrub_makes_sure_of_every_key_of_a_large_history` hides keys from a running indexer on ClickHouse, and demands `damage`.

@@ -508,7 +508,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Fixed |
 | [U18](U18-every-list-is-incomplete.md) | 3 | One frozen sender makes every account's list incomplete | Open |
 | [U19](U19-older-builds-misread-a-thaw.md) | 2 | Builds from before lanes misread an account that has thawed | Open |
-| [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | Open |
+| [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | Partly fixed |
 | [U21](U21-a-statement-lagged.md) | 2 | An indexer's statement lacked the last seconds, with no warning | Fixed |
 | [U22](U22-health-beside-a-deadlock.md) | 2 | `/health` stayed well while payouts were deadlocked | Fixed |
 | [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Partly fixed |
@@ -841,7 +841,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2021](Z2021-a-file-that-breaks-off-in-an.md) | 3 | A file that breaks off in an unquoted amount pays 12.00 for 1250.00 | Fixed |
 | [Z2100](Z2100-a-delivery-brings-no-relay.md) | 2 | A delivery brings no relay, so it gets 503 until somebody pays or reads | Fixed |
 | [Z2121](Z2121-a-database-that-is-not-utf8.md) | 2 | On a database that is not UTF-8, searches were wrong, or whole batches failed | Partly fixed |
-| [Z2122](Z2122-a-statement-opens-below-zero.md) | 3 | A statement opens below zero, if the account had sent money before `init` | Open |
+| [Z2122](Z2122-a-statement-opens-below-zero.md) | 3 | A statement opens below zero, if the account had sent money before `init` | Fixed |
 | [Z2140](Z2140-an-indexer-skips-payments-after-a-loss.md) | 2 | After an accepted loss, a restarted indexer skipped new payments and called itself complete | Fixed |
 | [Z2142](Z2142-a-lost-payment-covers-a-new-one.md) | 2 | After an accepted loss, a shop expired an invoice that was paid in time | Partly fixed |
 | [Z2160](Z2160-a-tenure-that-is-told-late-keeps-its-fence.md) | 1 | A tenure that reached its peers late kept its fence | Fixed |
@@ -872,3 +872,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3201](Z3201-a-feed-beyond-the-cap-is-silent.md) | 2 | A feed beyond a gateway's cap gave no event and no error | Fixed |
 | [Z3105](Z3105-a-shops-wrong-clock.md) | 2 | A shop's wrong clock expires invoices, or stops sales, and nothing says so | Fixed |
 | [Z3310](Z1875-a-liar-dates-a-payment-late.md) | 2 | With no indexer, one liar makes a shop call a punctual payment late | Fixed |
+| [Z3309](U20-a-payment-has-no-one-date.md) | 2 | By default, a shop's statement of a period that has ended can change | Fixed |

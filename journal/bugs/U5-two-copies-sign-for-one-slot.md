@@ -16,3 +16,21 @@ To agree first which one may is consensus between two, which a network of transf
 **Test.** `a_copy_with_its_log_in_files_signs_no_rival`, in [`machines.rs`](../../crates/merchant/tests/service/machines.rs), is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since two copies need no consensus to keep each other out: each could draw a number and claim the account at a quorum, and sign only if it saw no other claim.
+
+## The proof, for a second reader
+
+The objection is right: copies that each *start* could keep each other out by claims. So the bug is narrowed to its cases.
+
+| The copy | What happens | What it is |
+|---|---|---|
+| Starts from a copy of the files, or from an image of the disk | It halts, and signs nothing until an operator resumes it. That opens a lane, or sends fillers, and the other halts when it sees those | No bug, unless the operator resumes it while the other runs |
+| The same image, with `disk_never_goes_back` | It signs | The operator's word was false. The expected failure plays this |
+| Has the key, and books of its own | It signs | [One key in two places](W27-two-devices-split-the-votes.md). Claims could narrow it, so this is not proved |
+| Shares a table that has two primaries | It signs | The table is trusted, as [an anchor](W30a-two-primaries.md) is |
+| Is a clone of the running machine, with its memory | It signs | Proved below |
+
+**Claim.** With one round of votes for each payment, and no record elsewhere, two clones of a running service can sign rivals.
+
+**Proof.** Let the service have finished all that it does before a payout is asked for, such as claiming the account under a number that it drew. Clone it. Both now hold that claim.
+Ask one for payout P and the other for Q, and delay all that each sends until both have signed. Whatever either reads meanwhile is what it would read alone, where it must pay. Its next slot is the same in both, so P and Q are rivals.
+To avoid that, each must have a quorum *record* something new after the request, and wait for the answer, before it signs. That is a second round of votes for each run of payouts. With one server in place of the quorum, it is the table.

@@ -55,3 +55,12 @@ But in Z113's test a service that had lost nothing gave 503 for a waiting payout
 With the log in files, `a_cancellation_on_another_machine_holds_on_the_first` is expected to fail. A moved log halts, and resuming now sends an opening or fillers, which the first machine sees. So this takes a copy that was never resumed.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) found this open for a log in files, since it is our choice that validators keep no mark of the log.
+
+## The proof, for a second reader
+
+[Z50's proof](Z50-snapshot-of-the-whole-machine.md#the-proof-for-a-second-reader) answers the objection about marks. The service is stopped on machine X. In history A its files are copied to Y, which is cut off from everything, acknowledges a cancellation, and is switched off. In B nothing happens for as long.
+X and all that it can reach are the same in both. A restart needs nobody, so X sends the payout in B, and so in A.
+
+Unlike there, Y can tell that it holds a copy, so it could refuse to cancel until it has left a sign on the network. But a restored backup looks the same to Y, and its operator must cancel what was given back *before* anything is signed. A sign that is no transfer would be a record elsewhere, which is the table.
+
+**The second case is not a limit.** A move, work and a restore of the log within one minute deny an invoice. That minute is our choice between this and [Z113](Z113-doubt-with-nothing-lost.md), and it stays a known issue.

@@ -1,6 +1,6 @@
 # Z2122: A statement opens below zero, if the account had sent money before `init`
 
-> 2027-01-09, `aade21d3`. Rank 3. **Open.**
+> 2027-01-09, `aade21d3`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester of the clients.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Old payments that a feed shows leave the opening, and get dated lines. What was sent before `init` is only a sum, which stays at the beginning of time.
 
-**Fix.** None was tried. The books have no dates for those transfers. A line for their sum at `opened_at` would still be wrong between their true dates and then, and would change a period that has been given out ([H2](H2-a-period-under-dated-recorded-changes.md)).
+**Fix.** The opening is [dated](../decisions/statements-that-do-not-change.md). By the default dates, the books held nothing before they were made, and then what the account held. By receipts' dates, what was sent before `init` is one line at that time, and a balance from before then is refused.
 
-**Test.** `a_statement_opens_with_nothing_though_the_account_had_sent_money_before_the_books`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs), is expected to fail.
+**Cost.** Books from before this fix keep an undated opening, so that their periods do not change. They refuse such a balance by either date, if their settings have `init_at`.
+
+**Test.** `a_statement_opens_with_nothing_though_the_account_had_sent_money_before_the_books`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs).

@@ -58,3 +58,21 @@ The network's knowledge of used slots is tested by `a_transfer_that_a_snapshot_o
 An independent reviewer read the argument for what is left, and found it sound under today's protocol. It does not rule out a new message by which validators would keep each log's mark. That would show the loss when memory goes back too, though not what was lost. Nobody has built it.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) found this open for a log in files, since it is our choice that validators keep no mark of the log.
+
+## The proof, for a second reader
+
+The objection was that validators could keep a mark of the log. That would be a record elsewhere, and a service that waits for one before it answers exists: it is the table. An operator who names files has chosen a service that **acknowledges without waiting for another machine.** The claim is about every such service, under any protocol.
+
+**Claim.** No service has all three of these:
+
+1. It acknowledges a cancellation while it can reach no other machine.
+2. After a pause of any length, it sends a waiting payout with no operator.
+3. It never sends a payout whose cancellation it acknowledged, though its whole machine goes back.
+
+**Proof.** A payout waits for funds, and the machine is imaged, with its memory. Its link is then cut.
+In history A the payout is cancelled, which is acknowledged by 1, and the image is put back. In B the machine is only paused for as long. In both, the link then returns and funds arrive.
+Nothing left the machine while it was cut off, so every validator, mark and clock outside is the same in both. So is every bit inside. The caller does not speak again. By 2 it sends in B, so it sends in A, which breaks 3.
+
+For a disk alone, read "switched off" for "paused". There the service gives up 2 by default: a reboot halts it ([U40](U40-a-reboot-halts-the-treasury.md)). `disk_never_goes_back` is the operator's word that A never happens, and the second case of this bug is that this word is false.
+
+**What it does not prove.** A mark that is sent when the link is up, with no wait, would catch most real rollbacks. The proof says that it cannot catch all, so no promise could rest on it. Whoever can reach another machine at each write has the table, which does give 3.

@@ -56,7 +56,7 @@ def test():
     service.argv[0] = new
     service.start()
     time.sleep(8)
-    answers = [shop.call("GET", f"statement.csv?until={it}").status_code for it in (end, "2020-01-01")]
+    answers = [shop.call("GET", f"statement.csv?dated=made&until={it}").status_code for it in (end, "2020-01-01")]
     log("until then, and until 2020:", answers)
     return answers != [200, 200]
 

@@ -17,6 +17,10 @@ impl Books {
 impl Write<'_> {
     /// The time at which this write records a payment, or confirms a payout.
     pub(super) async fn recording_time(&mut self) -> Result<Millis, Error> {
-        Ok(self.now.max(note(&mut self.db, CLOSED).await?))
+        Ok(self.now.max(self.closed_until().await?))
+    }
+
+    pub(super) async fn closed_until(&mut self) -> Result<Millis, Error> {
+        note(&mut self.db, CLOSED).await
     }
 }

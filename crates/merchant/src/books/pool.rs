@@ -27,9 +27,11 @@ const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a caller waits before each search for the primary.
 const SEARCH_AFTER: Duration = Duration::from_secs(1);
 
-/// A commit must survive a power cut, and readers must not wait for it.
+/// A commit must survive a power cut, and readers must not wait for it. The log grows without limit beside a long read,
+/// and afterwards is cut back to twice its usual size.
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 10000; PRAGMA journal_mode = WAL; \
-    PRAGMA synchronous = FULL; PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192";
+    PRAGMA synchronous = FULL; PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192; \
+    PRAGMA journal_size_limit = 67108864";
 
 /// PostgreSQL caches a prepared statement's plan, and one that was made while a table was small
 /// would go on scanning all of it. So sequential scans are forbidden. That inflates the estimated

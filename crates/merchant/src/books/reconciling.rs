@@ -318,6 +318,11 @@ impl Books {
             write.entry.opening = Some(Opening::of(totals));
         }
 
+        if totals.opening_balance > 0 {
+            write.date_old_payments().await?;
+        }
+
+        let totals = &mut write.totals;
         let is_news = comparison.missing() > totals.missing;
         if is_valid {
             totals.missing = comparison.missing();

@@ -92,6 +92,21 @@ pub async fn ready(State(merchant): Service) -> Result<&'static str, Error> {
     Ok("ok\n")
 }
 
+/// The clock is unknown at each start, as all is until a quorum has answered.
+fn clock_check(merchant: &Merchant, has_compared: bool) -> (bool, &'static str, &'static str) {
+    let (fails, words) = match merchant.clock.offset() {
+        Some(_) => (
+            merchant.clock.is_wrong(),
+            "This machine's clock differs from the validators', so no invoice expires.",
+        ),
+        None => (
+            has_compared,
+            "No gateway has shown the validators' clocks, so no invoice expires.",
+        ),
+    };
+    (fails, words, "metrics")
+}
+
 pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let books = &merchant.books;
     books.follow_table().await?;
@@ -119,16 +134,7 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
 
     let has_compared = totals.reconciled_at != merchant.outdated_comparison;
     let checks = [
-        (
-            merchant.clock.is_wrong(),
-            "This machine's clock differs from the validators', so no invoice expires.",
-            "metrics",
-        ),
-        (
-            has_compared && merchant.clock.offset().is_none(),
-            "No gateway has shown the validators' clocks, so no invoice expires.",
-            "metrics",
-        ),
+        clock_check(merchant, has_compared),
         (
             totals.reconciled_at < Some(stale),
             "The books have not been compared with a quorum lately.",

@@ -1,6 +1,8 @@
 //! The statement: every payment and confirmed payout of a period, in order of time, as CSV. It is streamed a page at a
 //! time, and a failure breaks the connection, so a short statement never looks whole.
 
+mod opening;
+
 use super::{Key, Options, Service};
 use crate::{
     Error, Invoice, Merchant, Payout, PayoutKind, Scope,
@@ -8,7 +10,6 @@ use crate::{
     books::PAGE,
     dates::{check_period, parse_offset, parse_time},
     now,
-    reconcile::checked_totals,
     records::Payment,
     timestamp,
 };
@@ -22,19 +23,16 @@ use futures_util::{StreamExt as _, stream};
 use jiff::{Timestamp, tz::Offset};
 use lantern_client::format_amount;
 use lantern_protocol::{Address, Millis, Reference};
+use opening::Opening;
 use serde::Deserialize;
 use serde_json::json;
 use std::{
     collections::{HashMap, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 use utoipa::{IntoParams, ToSchema};
 
 const HEADER: &str = "time,type,id,invoice,order_id,counterparty,amount,customer\n";
-
-/// How long the opening line waits for a quorum read.
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -60,10 +58,10 @@ pub struct Period {
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Dated {
-    /// When it was made, by its receipt. One that the service learns of late joins an earlier day.
-    #[default]
+    /// When it was made, by its receipt. One that the service learns of late joins an earlier day, so any day can change.
     Made,
     /// When the service recorded it. A day that has ended never changes.
+    #[default]
     Recorded,
 }
 
@@ -102,6 +100,7 @@ struct Statement {
     last: u64,
     payments: Side<u64>,
     payouts: Side<String>,
+    adjustments: VecDeque<Line>,
     /// The sum of the lines so far.
     balance: i128,
 }
@@ -179,18 +178,19 @@ pub async fn respond(
     check_period(Some(from), Some(until))?;
     let from = Millis::try_from(from).unwrap_or(0);
     merchant.caught_up(true).await?;
-    match (dated, Millis::try_from(until)) {
-        (Dated::Made, Ok(until)) => patiently(|| check_reconciled(&merchant, until)).await?,
-        (Dated::Recorded, Ok(until)) if until <= now() => {
-            merchant.books.close_period(until).await?
-        }
-        _ => {}
+    if let Ok(until) = Millis::try_from(until) {
+        prepare(&merchant, until, dated).await?;
     }
     let check_ins = merchant.books.check_ins();
-    let (balance, last) = if from == 0 || balances {
-        balance_at(&merchant, from, dated).await?
-    } else {
-        (0, i64::MAX as u64)
+    let shows_balance = from == 0 || balances;
+    let (opening, last) = Opening::of(&merchant, dated, shows_balance).await?;
+    if balances {
+        opening.check_known(&[from as i64, until])?;
+    }
+    let (opened_with, adjustments) = opening.split(from, until);
+    let balance = match shows_balance {
+        true => opened_with + moved_before(&merchant, from, dated, last).await?,
+        false => 0,
     };
     let opening = (balances || balance != 0)
         .then(|| Line::of_balance("opening", (from > 0).then_some(from), balance));
@@ -206,6 +206,7 @@ pub async fn respond(
         last,
         payments: Side::starting(from),
         payouts: Side::starting(from),
+        adjustments: Vec::from_iter(adjustments.into_iter().map(Line::of_adjustment)).into(),
         balance,
     };
     let pages = stream::try_unfold(Some(statement), move |statement| async move {
@@ -224,6 +225,28 @@ pub async fn respond(
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
 }
 
+/// Makes sure that the period which ends at `until` can be given, and if it is `Recorded`, that it will never change.
+async fn prepare(merchant: &Merchant, until: Millis, dated: Dated) -> Result<(), Error> {
+    let has_ended = until <= now();
+    if has_ended && merchant.clock.is_wrong() {
+        return Err(Error::ClockWrong);
+    }
+    let is_final = has_ended && matches!(dated, Dated::Recorded);
+    if !is_final {
+        return patiently(|| check_reconciled(merchant, until)).await;
+    }
+    // Only a read tells which of its payments the opening balance held.
+    let totals = merchant.books.totals().await?;
+    if totals.counted_twice < totals.opening_balance {
+        let check = || async {
+            let is_compared = merchant.books.totals().await?.reconciled_at >= Some(until);
+            is_compared.then_some(()).ok_or(Error::CatchingUp)
+        };
+        patiently(check).await?;
+    }
+    merchant.books.close_period(until).await
+}
+
 /// Refuses a period that has ended until the books have been compared with a quorum since. After an outage they may not
 /// yet hold its last payments. While some are missing, it refuses any period that they may be in.
 async fn check_reconciled(merchant: &Merchant, until: Millis) -> Result<(), Error> {
@@ -235,20 +258,14 @@ async fn check_reconciled(merchant: &Merchant, until: Millis) -> Result<(), Erro
     is_known.then_some(()).ok_or(Error::CatchingUp)
 }
 
-/// The part of the opening balance that is not among the payments, and the number of the last payment that this is true
-/// of. A later one may be another part of it.
-async fn opened_with(merchant: &Merchant) -> Result<(u128, u64), Error> {
-    let (totals, is_exact) = checked_totals(merchant, READ_TIMEOUT).await?;
-    let credited = totals.opening_balance - totals.counted_twice;
-    let opened_with = (credited, totals.era + totals.payments);
-    is_exact.then_some(opened_with).ok_or(Error::CatchingUp)
-}
-
-/// What the account held just before `time`, and the number of the last payment that may be added to that.
-async fn balance_at(merchant: &Merchant, time: Millis, dated: Dated) -> Result<(i128, u64), Error> {
+/// What was received less what was sent, before `time`, with the payments up to the number `last`.
+async fn moved_before(
+    merchant: &Merchant,
+    time: Millis,
+    dated: Dated,
+    last: u64,
+) -> Result<i128, Error> {
     let books = &merchant.books;
-    let (credited, last) = opened_with(merchant).await?;
-    let spent = books.standing().await?.treasury.opening_spent;
     let [paid_in, paid_out] = dated.columns();
     let payments = format!("WHERE {paid_in} < $1 AND number <= $2");
     let payouts = format!("WHERE confirmed_at IS NOT NULL AND {paid_out} < $1");
@@ -256,7 +273,7 @@ async fn balance_at(merchant: &Merchant, time: Millis, dated: Dated) -> Result<(
         .sum::<Payment>(&payments, &[time.into(), last.into()])
         .await?;
     let sent = books.sum::<Payout>(&payouts, &[time.into()]).await?;
-    Ok(((credited + received) as i128 - (spent + sent) as i128, last))
+    Ok(received as i128 - sent as i128)
 }
 
 impl Statement {
@@ -300,7 +317,11 @@ impl Statement {
 
     /// The earliest line in hand. Money comes in before it goes out.
     fn next_line(&mut self) -> Option<Line> {
-        let sides = [&mut self.payments.read, &mut self.payouts.read];
+        let sides = [
+            &mut self.payments.read,
+            &mut self.adjustments,
+            &mut self.payouts.read,
+        ];
         let waiting = sides.into_iter().filter(|lines| !lines.is_empty());
         waiting.min_by_key(|lines| lines[0].time)?.pop_front()
     }
@@ -377,6 +398,10 @@ impl Line {
             amount,
             ..Self::default()
         }
+    }
+
+    fn of_adjustment((time, amount): (Millis, i128)) -> Self {
+        Self::of_balance("adjustment", Some(time), amount)
     }
 
     fn of_payment(merchant: &Merchant, payment: Payment, dated: Dated) -> Self {

@@ -14,7 +14,9 @@ fn pay_at(shop: &Shop, time: &str, amount: u64) {
 
 /// Each line's time, type and amount.
 async fn lines(shop: &Shop, query: &str) -> Vec<String> {
-    let text = shop.text(&format!("/v1/statement.csv?{query}")).await;
+    let text = shop
+        .text(&format!("/v1/statement.csv?dated=made&{query}"))
+        .await;
     assert!(text.starts_with("time,"), "{text}");
     let rows = text
         .lines()

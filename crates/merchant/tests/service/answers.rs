@@ -150,7 +150,7 @@ async fn a_payment_is_dated_by_its_receipt_and_not_by_when_the_service_learnt_of
         day(long_ago),
         day(long_ago + DAY_MS)
     );
-    let statement = shop.text(&period).await;
+    let statement = shop.text(&format!("{period}&dated=made")).await;
     let lines = Vec::from_iter(statement.lines().skip(1));
     assert!(
         matches!(lines[..], [line] if line.starts_with(&day(long_ago)) && line.contains("7.00")),
@@ -178,7 +178,7 @@ async fn a_day_that_ended_during_an_outage_has_no_statement_until_the_books_are_
     hold(&shop, true);
     shop.start().await;
 
-    let path = "/v1/statement.csv?from=2020-01-01&until=2020-01-02";
+    let path = "/v1/statement.csv?dated=made&from=2020-01-01&until=2020-01-02";
     assert_eq!(shop.get(path).await["code"], "catching_up");
     hold(&shop, false);
     eventually(async || shop.text(path).await.starts_with("time,").then_some(())).await;

@@ -17,6 +17,14 @@ impl Shop {
         .await
     }
 
+    /// The statement as it comes if nobody chooses its dates, once it is given.
+    async fn default_statement_until(&self, time: u64) -> String {
+        let until = jiff::Timestamp::from_millisecond(time as i64).unwrap();
+        let path = format!("/v1/statement.csv?balances=true&until={until}");
+        eventually(async || Some(self.text(&path).await).filter(|it| it.contains(",closing,")))
+            .await
+    }
+
     /// The type and the record of each event.
     async fn news(&self) -> Vec<[Value; 2]> {
         let events = eventually(async || self.get("/v1/events").await.as_array().cloned()).await;
@@ -239,14 +247,12 @@ async fn a_slow_clock_does_not_make_a_refunded_double_payment_owed_again() {
     assert_eq!(shop.count("/v1/invoices?attention=true").await, 0);
 }
 
-/// U20 is open.
+/// U20 and Z3309.
 #[tokio::test]
-#[should_panic(expected = "a past period changed")]
 async fn a_backdated_payment_changes_no_period_that_has_ended() {
     let shop = Shop::funded(1_000).await;
     let end = now();
-    let period =
-        async || Some(shop.statement_until(end, "made").await).filter(|it| it.contains("closing"));
+    let period = async || Some(shop.default_statement_until(end).await);
     let given = eventually(&period).await;
     shop.show(
         &shop
@@ -269,7 +275,7 @@ async fn older_books_that_lack_a_payment_give_the_periods_before_it() {
     let is_given = async |shop: &Shop| {
         shop.linger().await;
         !shop
-            .text("/v1/statement.csv?until=2020-01-01")
+            .text("/v1/statement.csv?dated=made&until=2020-01-01")
             .await
             .starts_with('{')
     };
@@ -285,9 +291,8 @@ async fn older_books_that_lack_a_payment_give_the_periods_before_it() {
     );
 }
 
-/// Z2122 is open.
+/// Z2122.
 #[tokio::test]
-#[should_panic(expected = "a balance from before the account's first payment")]
 async fn a_statement_opens_with_nothing_though_the_account_had_sent_money_before_the_books() {
     let mut shop = Shop::open().await;
     shop.go_back_to(shop.new_database().await).await;
@@ -313,4 +318,66 @@ async fn a_statement_opens_with_nothing_though_the_account_had_sent_money_before
         !statement.contains("-12.75"),
         "a balance from before the account's first payment"
     );
+    assert!(statement.contains("closing,,,,,0.00"), "{statement}");
+    let whole = [("opening", 725), ("payment", 2_000), ("adjustment", -2_000)];
+    assert_eq!(
+        shop.statement().await,
+        whole.map(|(kind, units)| (kind.into(), units))
+    );
+
+    // By their receipts' dates, the books cannot say what the account held then.
+    let refusal = shop.get(&format!("{path}&dated=made")).await;
+    assert_eq!(refusal["code"], "invalid");
+    let made = shop
+        .text("/v1/statement.csv?dated=made&balances=true")
+        .await;
+    assert!(
+        made.contains("opening,,,,,0.00") && made.contains("closing,,,,,7.25"),
+        "{made}"
+    );
+}
+
+/// The opening balance falls as an old payment is shown, and rises as a search is given up.
+#[tokio::test]
+async fn no_change_of_the_opening_balance_changes_a_period_that_has_ended() {
+    let (mut shop, old) = Shop::with_an_opening_balance().await;
+    let backup = shop.back_up().await;
+    let mut given = Vec::new();
+    let mut end_period = async |shop: &Shop, balance: &str| {
+        shop.linger().await;
+        let end = now();
+        given.push((end, shop.default_statement_until(end).await));
+        for (end, statement) in &given {
+            assert_eq!(shop.default_statement_until(*end).await, *statement);
+        }
+        let last = &given.last().unwrap().1;
+        assert!(last.contains(&format!("closing,,,,,{balance}")), "{last}");
+    };
+    end_period(&shop, "50.00").await;
+    shop.show(&old);
+    shop.once("/v1/account", "counted_twice", "5000").await;
+    end_period(&shop, "50.00").await;
+
+    (shop.committee).certify(shop.transfer(NO_REFERENCE, 700), now());
+    shop.config.opening_balance += 700;
+    shop.restart().await;
+    end_period(&shop, "57.00").await;
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    end_period(&shop, "57.00").await;
+}
+
+/// This much of U20 is open.
+#[tokio::test]
+#[should_panic(expected = "a past period changed")]
+async fn a_backdated_payment_changes_no_period_by_its_receipts_dates() {
+    let shop = Shop::funded(1_000).await;
+    let end = now();
+    let period =
+        async || Some(shop.statement_until(end, "made").await).filter(|it| it.contains("closing"));
+    let given = eventually(&period).await;
+    let backdated = shop.transfer(NO_REFERENCE, 500);
+    shop.show(&shop.committee.certify(backdated, end - 1));
+    shop.once("/v1/account", "received", "1500").await;
+    assert_eq!(eventually(&period).await, given, "a past period changed");
 }
