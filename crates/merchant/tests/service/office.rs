@@ -843,3 +843,84 @@ async fn a_word_on_a_payout_in_doubt_can_be_sent_twice_but_not_contradicted() {
         }
     }
 }
+
+/// Z3412. On PostgreSQL, the two forms go to two instances.
+#[tokio::test]
+async fn of_a_refund_and_a_dismissal_that_cross_only_one_is_done() {
+    let mut shop = Shop::funded(1_000).await;
+    let first = shop.config.public_url.clone();
+    if shop.is_on_postgres() {
+        shop.start_apart("b").await;
+    }
+    shop.treasury_once("signing").await;
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    let visitor = Visitor::owner_of(&shop).await;
+    let http = Client::builder().redirect(Policy::none()).build().unwrap();
+    for _ in 0..10 {
+        let id = shop.invoice(900).await;
+        shop.pay(&id, 1_400);
+        shop.invoice_once(&id, "status", "paid").await;
+        let refund = visitor.refund_form(&id).await;
+        let keep = http
+            .post(format!("{first}/dashboard/act"))
+            .header("cookie", &visitor.cookie)
+            .header("content-type", "application/x-www-form-urlencoded")
+            .body(format!(
+                "token={}&verb=KeepInvoice&id={id}&key=k&basis=1400",
+                refund["token"]
+            ));
+        let (kept, _) = tokio::join!(keep.send(), visitor.submit(&refund));
+        let is_kept = kept.unwrap().status() == StatusCode::SEE_OTHER;
+        let refunds = shop.count(&format!("/v1/refunds?invoice={id}")).await;
+        assert_eq!(refunds + usize::from(is_kept), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_session_ends_when_its_time_is_up() {
+    use hmac::{Hmac, KeyInit as _, Mac as _};
+    let mut shop = Shop::open().await;
+    shop.add_key("clerk", &[Scope::Read]).await;
+    let now = crate::gateway::now();
+    for (expires, page, form) in [(now + 3_600_000, 200, 403), (now - 1, 303, 401)] {
+        let text = format!("session clerk.{expires} {}", shop.config.keys[0].sha256);
+        let mac = Hmac::<sha2::Sha256>::new_from_slice(shop.config.api_key.as_bytes()).unwrap();
+        let tag = hex::encode(mac.chain_update(text).finalize().into_bytes());
+        let cookie = format!("lantern_session=clerk.{expires}.{tag}");
+        let visitor = Visitor {
+            shop: &shop,
+            cookie,
+        };
+        assert_eq!(visitor.send("", None).await.status(), page);
+        let halt = Some("token=&verb=Halt&id=&key=k".into());
+        assert_eq!(visitor.send("act", halt).await.status(), form);
+    }
+}
+
+/// Z3420.
+#[tokio::test]
+async fn a_day_on_the_dashboard_runs_from_midnight_to_midnight() {
+    // 1 March 2020 begins.
+    const MIDNIGHT: u64 = 1_583_020_800_000;
+    const NEXT: u64 = MIDNIGHT + 86_400_000;
+    let shop = Shop::open().await;
+    for (amount, time) in [
+        (100, MIDNIGHT - 1),
+        (200, MIDNIGHT),
+        (300, NEXT - 1),
+        (400, NEXT),
+    ] {
+        let transfer = shop.transfer(crate::shop::NO_REFERENCE, amount);
+        shop.show(&shop.committee.certify(transfer, time));
+    }
+    shop.once("/v1/account", "received", "1000").await;
+    let visitor = Visitor::owner_of(&shop).await;
+    let text = async |path: &str| visitor.send(path, None).await.text().await.unwrap();
+    for path in ["payments?", "statement.csv?dated=made&"] {
+        let page = text(&format!("{path}from=2020-03-01&to=2020-03-01")).await;
+        let found = ["1.00", "2.00", "3.00", "4.00"].map(|amount| page.contains(amount));
+        assert_eq!(found, [false, true, true, false], "{page}");
+        let reversed = text(&format!("{path}from=2020-03-02&to=2020-03-01")).await;
+        assert!(reversed.contains("must not come before"));
+    }
+}

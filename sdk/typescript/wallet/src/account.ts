@@ -9,6 +9,7 @@ import {
   transferCode,
   transferId,
   upkeepOf,
+  verifyReceipt,
   Wallet,
 } from "../../src/index.ts";
 import type {
@@ -213,9 +214,9 @@ export class Account {
     return hints ? withKeys(this.#client, code, hints) : code;
   }
 
-  /** The code with which a connected till gets `receipt` for itself. Its transfer is final, so this signs nothing new. */
-  codeOfPaid({ inclusion }: Receipt): string {
-    return transferCode(signTransfer(this.network, this.#key, inclusion.transfer));
+  /** The code with which a connected till gets `receipt` for itself. That is verified again, so that the store cannot have anything new signed. */
+  codeOfPaid(receipt: Receipt): string {
+    return transferCode(signTransfer(this.network, this.#key, verifyReceipt(this.network, receipt)));
   }
 
   async getTestFunds(): Promise<void> {
