@@ -17,8 +17,8 @@ type (
 		Lane uint16 `json:"lane"`
 	}
 	LaneProof struct {
-		Leaf, Leaves uint32
-		Witnesses    []struct {
+		ReadPlace
+		Witnesses []struct {
 			Signer   uint16
 			Counters struct {
 				LaneNext                uint64 `json:"lane_next"`
@@ -50,6 +50,9 @@ func (c *Committee) VerifyLaneRead(q LaneQuery, p LaneProof) (LaneReading, error
 	if len(p.Witnesses) < quorum {
 		return LaneReading{}, errors.New("too few witnesses")
 	}
+	if p.Committee != 0 {
+		return LaneReading{}, errUnknownCommittee
+	}
 	var laneNext, next, held []uint64
 	var credited, debited, paid []Total
 	for i, w := range p.Witnesses {
@@ -57,8 +60,8 @@ func (c *Committee) VerifyLaneRead(q LaneQuery, p LaneProof) (LaneReading, error
 		if i > 0 && w.Signer <= p.Witnesses[i-1].Signer || max(own.Next, own.LaneNext) >= 1<<53 {
 			return LaneReading{}, errors.New("malformed witnesses")
 		}
-		root, ok := climb(hash(0, q, own), p.Leaf, p.Leaves, w.Path)
-		if !ok || !c.signedBy(w.Signer, w.Signature, "lantern/lanes", p.Leaves, root) {
+		root, ok := climb(hash(0, q, own), p.Leaf, uint32(p.Leaves), w.Path)
+		if !ok || !c.signedBy(w.Signer, w.Signature, "lantern/lanes", p.Leaves, p.Committee, root) {
 			return LaneReading{}, errors.New("a witness did not sign this")
 		}
 		laneNext, next, held = append(laneNext, own.LaneNext), append(next, own.Next), append(held, own.Held)

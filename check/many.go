@@ -18,9 +18,9 @@ type (
 		Accounts []Address `json:"accounts"`
 	}
 	ManyProof struct {
-		Leaf, Leaves uint32
-		Counters     []Witnessed
-		Witnesses    []struct {
+		ReadPlace
+		Counters  []Witnessed
+		Witnesses []struct {
 			Signer  uint16
 			Changes []struct {
 				Index    uint16
@@ -75,6 +75,9 @@ func (c *Committee) VerifyMany(q ManyQuery, p ManyProof) ([][]Witness, error) {
 	if len(p.Witnesses) < quorum || len(p.Counters) != len(q.Accounts) {
 		return nil, errors.New("too few witnesses, or the wrong number of counters")
 	}
+	if p.Committee != 0 {
+		return nil, errUnknownCommittee
+	}
 	var edges []Hash
 	counters, signers, witnesses := slices.Clone(p.Counters), map[uint16]bool{}, make([][]Witness, len(q.Accounts))
 	for _, w := range p.Witnesses {
@@ -92,8 +95,8 @@ func (c *Committee) VerifyMany(q ManyQuery, p ManyProof) ([][]Witness, error) {
 			level = append(level, hash(0, Query{q.Nonce, account}, counters[i]))
 			witnesses[i] = append(witnesses[i], Witness{Signer: w.Signer, Counters: counters[i]})
 		}
-		root, ok := climbStretch(level, p.Leaf, p.Leaves, edges)
-		if !ok || signers[w.Signer] || !c.signedBy(w.Signer, w.Signature, "lantern/readout", p.Leaves, root) {
+		root, ok := climbStretch(level, p.Leaf, uint32(p.Leaves), edges)
+		if !ok || signers[w.Signer] || !c.signedBy(w.Signer, w.Signature, "lantern/readout", p.Leaves, p.Committee, root) {
 			return nil, errors.New("a witness is repeated, or did not sign this")
 		}
 		signers[w.Signer] = true

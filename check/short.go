@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -33,10 +34,10 @@ type (
 		Epoch    uint64
 		Transfer Transfer
 		Issued   uint64
-		Dated    uint64
+		Dated    uint64 // If every bit is set, the hash of a lineup follows.
 	}
-	ShortReceipt struct {
-		Settled
+	// Shares are what a short receipt ends with.
+	Shares struct {
 		Signature BlsSignature
 		Signers   []uint16
 	}
@@ -130,11 +131,16 @@ func (t *Till) Hints(reference Bytes16) string {
 }
 
 func (t *Till) Verify(code string) (settled Settled, signers []int, err error) {
-	var r ShortReceipt
+	var r Shares
 	text, prefixed := strings.CutPrefix(code, "lpr1:")
 	raw, badText := base64.RawURLEncoding.Strict().DecodeString(text)
-	rest, badBytes := unborsh(raw, &r)
-	if !prefixed || badText != nil || badBytes != nil || len(rest) > 0 || r.Epoch != t.Epoch || len(r.Signers) != len(t.Validators) {
+	rest, _ := unborsh(raw, &settled)
+	if settled.Dated == math.MaxUint64 {
+		rest, _ = unborsh(rest, new(Hash))
+	}
+	signed := raw[:len(raw)-len(rest)]
+	rest, badBytes := unborsh(rest, &r) // If the bytes ended too soon before, there are none now.
+	if !prefixed || badText != nil || badBytes != nil || len(rest) > 0 || settled.Epoch != t.Epoch || len(r.Signers) != len(t.Validators) {
 		return settled, nil, errors.New("malformed")
 	}
 	var keys []BlsKey
@@ -146,13 +152,13 @@ func (t *Till) Verify(code string) (settled Settled, signers []int, err error) {
 			return settled, nil, errUnknownKey
 		}
 	}
-	if n := len(t.Validators); len(signers) < n-(n-1)/3 {
+	if len(signers) < t.quorum() {
 		return settled, nil, errors.New("no quorum")
 	}
-	if !blsVerify(keys, "SIG", slices.Concat([]byte("lantern/settled"), t.ID[:], borsh(r.Settled)), r.Signature) {
+	if !blsVerify(keys, "SIG", slices.Concat([]byte("lantern/settled"), t.ID[:], signed), r.Signature) {
 		return settled, nil, errors.New("a wrong signature")
 	}
-	return r.Settled, signers, nil
+	return settled, signers, nil
 }
 
 func (t *Town) learnKeys(till *Till) {

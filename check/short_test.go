@@ -13,6 +13,7 @@ func TestTheTillAgreesWithTheVectors(t *testing.T) {
 			Keys     []SignedKey
 			BadKeys  []struct{ JSON SignedKey } `json:"bad_keys"`
 			Code     string
+			Named    string                `json:"code_under_lineup"`
 			NoQuorum string                `json:"no_quorum"`
 			Hints    string                `json:"till_hints"`
 			Second   struct{ Code string } `json:"second_key"`
@@ -34,7 +35,10 @@ func TestTheTillAgreesWithTheVectors(t *testing.T) {
 	if got, _, err := till.Verify(v.Code); err != nil || got.Transfer != v.Transfer || till.Hints(v.Transfer.Reference) != v.Hints {
 		t.Errorf("it reads %+v, %v, and hints %s", got, err, till.Hints(v.Transfer.Reference))
 	}
-	for _, code := range []string{v.NoQuorum, v.Second.Code, v.Code[:30] + "_" + v.Code[31:], v.Code + "AA"} {
+	if got, _, err := till.Verify(v.Named); err != nil || got.Transfer != v.Transfer {
+		t.Errorf("under a lineup, it reads %+v, %v", got, err)
+	}
+	for _, code := range []string{v.NoQuorum, v.Named[:180] + "_" + v.Named[181:], v.Second.Code, v.Code[:30] + "_" + v.Code[31:], v.Code + "AA"} {
 		if _, _, err := till.Verify(code); err == nil {
 			t.Errorf("it accepts %s", code)
 		}

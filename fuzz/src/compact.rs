@@ -36,7 +36,7 @@ pub fn compact(bytes: &[u8]) {
 }
 
 /// What a gateway sends for two batches, of which the second repeats the first, and for that one's votes.
-fn packed() -> Vec<RequestFrame> {
+fn packed(lineup: Lineup) -> Vec<RequestFrame> {
     let mut packer = Packer::new(&NETWORK, 1);
     let fingerprinter = packer.read_genesis(&NETWORK);
     let (state, blobs) = &*GENESIS_STATE;
@@ -51,8 +51,9 @@ fn packed() -> Vec<RequestFrame> {
 
     let mut transfers = [[0, 0, 1, 5], [0, 1, 4, 200], [1, 9, 4, 7], [4, 0, 2, 1]].map(transfer);
     transfers[2].transfer.reference = Reference([3; 16]);
-    let [first, second] =
-        [1, 4].map(|count| SignedBatch::new(7, transfers[..count].into()).expect("these are runs"));
+    let [first, second] = [1, 4].map(|count| {
+        SignedBatch::under(lineup.clone(), 7, transfers[..count].into()).expect("these are runs")
+    });
     let (run, accepted) = (1, 0);
     let certificate = certificate(second.batch.header(), &[Shortfall { run, accepted }]);
     for (id, request) in [
@@ -67,10 +68,11 @@ fn packed() -> Vec<RequestFrame> {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    vec![
-        packed()
+    let frames = |lineup| {
+        packed(lineup)
             .iter()
             .flat_map(|ask| encode(&encode(ask)))
-            .collect(),
-    ]
+            .collect()
+    };
+    [Lineup::ZERO, crate::lineups::lineup()].map(frames).into()
 }

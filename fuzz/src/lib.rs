@@ -9,6 +9,7 @@ mod datagrams;
 mod decoders;
 mod files;
 mod frames;
+mod lineups;
 mod log;
 mod proofs;
 mod samples;

@@ -117,7 +117,7 @@ fn opening(owner: u8, lane: u16, base: u128) -> SignedTransfer {
     Transfer::opening(wallet(owner).address().lane(lane), base).sign(&NETWORK, wallet(owner))
 }
 
-fn batch() -> SignedBatch {
+pub fn batch() -> SignedBatch {
     SignedBatch::new(
         7,
         [[0, 0, 1, 5], [0, 1, 2, 6], [1, 0, 0, 7]]
@@ -138,7 +138,7 @@ fn bundle() -> Bundle {
     }
 }
 
-fn receipt() -> Receipt {
+pub fn receipt() -> Receipt {
     bundle().receipts().nth(1).expect("it has three")
 }
 
@@ -177,7 +177,7 @@ pub fn entries() -> Vec<Entry> {
     vec![Entry::Batch(batch().batch, partial), receipt().into()]
 }
 
-fn checkpoint() -> Checkpoint {
+pub fn checkpoint() -> Checkpoint {
     let claim = StateClaim {
         time: 7,
         state: GENESIS_STATE.0,
@@ -198,7 +198,7 @@ fn credits_query() -> CreditsQuery {
     }
 }
 
-fn credits() -> Signed<Credits> {
+pub fn credits() -> Signed<Credits> {
     signed(
         1,
         Credits {
@@ -214,7 +214,7 @@ fn credits() -> Signed<Credits> {
     )
 }
 
-fn undecided() -> Signed<UndecidedPage> {
+pub fn undecided() -> Signed<UndecidedPage> {
     let transfers = vec![Undecided {
         transfer: proof().first,
         proof: proof(),
@@ -331,6 +331,7 @@ pub fn requests() -> Vec<Request> {
         3,
         CheckpointRequest { time: 7 },
     )));
+    requests.extend(crate::lineups::requests());
     requests
 }
 
@@ -473,7 +474,10 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Rejected(RequestError::Invalid(Invalid::Root)),
     ];
 
-    let later = read_replies().into_iter().chain(roster_replies());
+    let later = read_replies()
+        .into_iter()
+        .chain(roster_replies())
+        .chain(crate::lineups::replies());
     (replies.into_iter().chain(later))
         .map(|reply| encode(&ReplyFrame { id: 1, reply }))
         .collect()
@@ -517,7 +521,7 @@ fn read_replies() -> Vec<Reply> {
 }
 
 /// A bond for roster 1.
-fn roster() -> ProvedRoster {
+pub fn roster() -> ProvedRoster {
     let previous = NETWORK.id();
     let moved = Descriptor::new(&NETWORK, key(1), previous, "example.org:7400");
     let roster = Roster {

@@ -146,7 +146,8 @@ fn requests_keep_their_bytes() {
         _ => None,
     });
     let frames = TARGETS.iter().find(|known| known.name == "compact");
-    let frames: [Vec<u8>; 4] = decode(&(frames.unwrap().seeds)()[0]).unwrap();
+    let seeds = (frames.unwrap().seeds)().into_iter();
+    let frames = seeds.flat_map(|seed| decode::<[Vec<u8>; 4]>(&seed).unwrap());
     let compact = frames.map(|frame| decode::<RequestFrame>(&frame).unwrap().request);
     let padding = Request::Padding(vec![0; 3]);
 
@@ -251,7 +252,9 @@ fn records_keep_their_bytes() {
     let proofs = requests().filter_map(|request| match request {
         Request::Proofs(proofs) => Some(Record::Proofs(proofs)),
         Request::Tenure(signed) => Some(Record::Tenures(vec![signed])),
-        Request::Ballot(signed) => Some(Record::Ballot(signed.statement)),
+        Request::Ballot(signed) if signed.statement.lineup.is_zero() => {
+            Some(Record::Ballot(signed.statement))
+        }
         _ => None,
     });
     let rosters = seeds("answer").filter_map(|answer: ReplyFrame| match answer.reply {

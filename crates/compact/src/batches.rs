@@ -126,6 +126,13 @@ impl Packed {
         })
     }
 
+    /// About how long it would be if it had come plain, less its header.
+    pub fn weight(&self) -> usize {
+        let named = self.lineup.as_ref().filter(|lineup| !lineup.is_zero());
+        let lineup = named.map_or(0, |lineup| size_of::<u32>() + lineup.weight());
+        lineup + usize::from(self.header.leaves) * size_of::<SignedTransfer>()
+    }
+
     /// The batch, given the `earlier` ones of its connection, in order.
     pub fn expand(
         &self,

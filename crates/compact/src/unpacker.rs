@@ -6,7 +6,7 @@
 use crate::{Directory, batches::Packed, kind, votes, window::Window};
 use borsh::BorshDeserialize;
 use lantern_protocol::{
-    Certificate, Header, Invalid, SignedTransfer, Vote, decode, encode,
+    Certificate, Header, Invalid, Vote, decode, encode,
     wire::{Request, RequestError, RequestFrame},
 };
 use std::{ops::Deref, sync::Arc};
@@ -110,9 +110,7 @@ impl Arrived {
     pub fn weight(&self) -> usize {
         let rest = match &self.rest {
             None => 0,
-            Some(Rest::Batch(batch, _)) => {
-                batch.header.leaves as usize * size_of::<SignedTransfer>()
-            }
+            Some(Rest::Batch(batch, _)) => batch.weight(),
             Some(Rest::Votes(.., votes)) => votes::plain_bytes(votes),
         };
         self.bytes.len() + rest

@@ -489,3 +489,43 @@ fn a_certificate_arrives_though_its_vouch_was_lost() {
     let got = &world.validators[3].got;
     assert!(got.contains(&certify), "the certificate never arrived");
 }
+
+#[test]
+fn a_lineup_is_sent_only_when_it_changes_or_a_validator_may_lack_it() {
+    let mut world = World::new();
+    let lineup = |number| Lineup::new(0, [Life::new(0, number).unwrap(); 4]);
+    let bytes = |world: &mut World, to: &[ValidatorId], lineup: Lineup| {
+        let mut signed = world.run(1);
+        signed[0].transfer.sender = Address([7; 32]);
+        signed[0].transfer.recipient = Address([8; 32]);
+        (signed[0].transfer.sequence, signed[0].transfer.amount) = (0, 1);
+        world.id += 1;
+        let batch = SignedBatch::under(lineup, 0, signed).unwrap();
+        world.send(to, Request::Vote(batch))
+    };
+    let all = [0, 1, 2, 3];
+    let [plain, ..] = bytes(&mut world, &all, Lineup::ZERO);
+    let (whole, left_out) = (plain + 1 + 36, plain + 1);
+    assert_eq!(bytes(&mut world, &all, lineup(1)), [whole; 4]);
+    assert_eq!(bytes(&mut world, &all, lineup(1)), [left_out; 4]);
+    assert_eq!(bytes(&mut world, &all, lineup(1)), [left_out; 4]);
+
+    // One restarts, and another is passed over while the lineup changes.
+    assert_eq!(
+        bytes(&mut world, &[0, 1, 2], lineup(2)),
+        [whole, whole, whole, 0]
+    );
+    world.restart(0);
+    assert_eq!(
+        bytes(&mut world, &all, lineup(2)),
+        [whole, left_out, left_out, whole]
+    );
+    assert_eq!(world.misses(), 0);
+
+    // One loses the frame that changes it. It takes the next batch for nobody's, and is sent that again.
+    world.validators[1].loses_frames = true;
+    bytes(&mut world, &all, lineup(3));
+    world.validators[1].loses_frames = false;
+    bytes(&mut world, &all, lineup(3));
+    assert_eq!(world.misses(), 1);
+}

@@ -96,6 +96,11 @@ impl Lineup {
         life.copied().unwrap_or_default()
     }
 
+    /// How many bytes it takes.
+    pub fn weight(&self) -> usize {
+        size_of::<u32>() + size_of_val(self.lives())
+    }
+
     /// The hash of `bytes`, under `plain` if this is the zero lineup, and otherwise under `named` and with this one's hash.
     pub(crate) fn hash_with(&self, plain: &[u8], named: &[u8], bytes: &[u8]) -> Digest {
         match &self.0 {

@@ -170,6 +170,11 @@ def test_an_order_is_paid_once_and_its_receipt_verifies_unless_altered(wallet, n
         with fails(errors.Invalid, signed=False):
             network.verify_receipt(text)
 
+    later = json.loads(receipt.to_json())
+    later["certificate"]["header"]["committee"] = 1
+    with pytest.raises(errors.Invalid, match=r"committee.*upgrade"):
+        network.verify_receipt(json.dumps(later))
+
 
 def test_the_feed_resumes_from_its_cursor(wallet, client, shop):
     assert getattr(client.payments(shop).poll(0), "receipts", []) == []

@@ -2,7 +2,7 @@
 
 import { base64urlnopad } from "@scure/base";
 import { toAddress } from "./address.ts";
-import { hex, join, list, u16, type Hex } from "./bytes.ts";
+import { decimal, hex, join, list, u16, u64, type Hex } from "./bytes.ts";
 import { demand, judge } from "./errors.ts";
 import { Reader } from "./receipt-bytes.ts";
 import { transferBytes, type SignedTransfer, type Transfer } from "./transfer.ts";
@@ -11,14 +11,18 @@ const RECEIPT = "lpr1:";
 const TRANSFER = "lpt1:";
 /** No code of the largest committee is longer. */
 const MAX_CODE = 4096;
+/** In place of a date, this says that the hash of a lineup follows. */
+const MARK = 2n ** 64n - 1n;
 
 /** What a short receipt proves. A transfer can be certified again, so it may be older than `issued`. */
 export interface Settled {
   epoch: number;
   transfer: Transfer;
   issued: number;
-  /** When the validators were asked for it, which may be long after the payment. */
-  dated: number;
+  /** When the validators were asked for it, which may be long after the payment. It has this, or else `lineup`. */
+  dated?: number;
+  /** The hash of the lineup that they were asked under. */
+  lineup?: Hex;
 }
 
 export interface ShortReceipt {
@@ -48,7 +52,7 @@ export function parseShortReceipt(code: string): ShortReceipt {
       epoch: read.number(8),
       transfer: readTransfer(read),
       issued: read.number(8),
-      dated: read.number(8),
+      ...readOccasion(read),
     },
     signature: read.hex(48),
     signers: readHints(read),
@@ -68,6 +72,19 @@ function parse<T>(code: string, prefix: string, name: string, fields: (read: Rea
     demand(read.isDone, `it is longer than ${name}`);
     return value;
   });
+}
+
+/** The bytes that its shares sign. */
+export function settledBytes({ epoch, transfer, issued, dated, lineup }: Settled): Uint8Array {
+  const occasion = lineup === undefined ? u64(dated!) : join(decimal(`${MARK}`, 8), hex(lineup, 32));
+  return join(u64(epoch), transferBytes(transfer), u64(issued), occasion);
+}
+
+function readOccasion(read: Reader): Pick<Settled, "dated" | "lineup"> {
+  const dated = read.bigint(8);
+  if (dated === MARK) return { lineup: read.hex(32) };
+  demand(dated <= Number.MAX_SAFE_INTEGER, "a number is not an exact integer");
+  return { dated: Number(dated) };
 }
 
 function readHints(read: Reader): number[] {

@@ -5,6 +5,7 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { Address } from "./address.ts";
 import { hex, join, u16, u32, type Hex } from "./bytes.ts";
+import { leavesBytes } from "./committee.ts";
 import { hash } from "./crypto.ts";
 import { demand, judge } from "./errors.ts";
 import type { Network } from "./network.ts";
@@ -21,6 +22,7 @@ export interface ManyQuery {
 export interface ManyProof {
   leaf: number;
   leaves: number;
+  committee?: number;
   counters: Counters[];
   witnesses: {
     signer: number;
@@ -63,7 +65,7 @@ export function verifyManyRead(
       if (own) edges = own.map((it) => hex(it, 32));
       if (!root || own || last >= 0) root = stretch.climb(nodes, edges);
       answers.push([...counters]);
-      return { signer, statement: join(u32(proof.leaves), root), signature };
+      return { signer, statement: join(leavesBytes(proof), root), signature };
     });
     network.verifyQuorum(
       "lantern/readout",

@@ -69,7 +69,8 @@ export function decodeReceipt(bytes: Uint8Array): Receipt {
     path: read.list(hash),
     first_path: read.list(hash),
   };
-  const header = { issued: read.number(8), leaves: read.number(4), root: hash(), seal: hash() };
+  const [issued, leaves, committee] = [read.number(8), read.number(2), read.number(2)];
+  const header = { issued, leaves, ...(committee ? { committee } : {}), root: hash(), seal: hash() };
   const votes = read.list(() => ({
     voter: read.number(2),
     shortfalls: read.list(() => ({ run: read.number(2), accepted: read.number(2) })),

@@ -3,7 +3,8 @@
 // A vote accepts a prefix of each run of a batch. A transfer is certified once a quorum of votes on one
 // batch covers it. A receipt holds its run from the start, so it settles whatever the validators have forgotten.
 
-import { hex, join, list, u16, u32, u64, type Hex } from "./bytes.ts";
+import { hex, join, list, u16, u64, type Hex } from "./bytes.ts";
+import { leavesBytes } from "./committee.ts";
 import { hash, Tree } from "./crypto.ts";
 import { demand, judge } from "./errors.ts";
 import type { Network } from "./network.ts";
@@ -21,7 +22,7 @@ export interface Vote {
 }
 
 export interface Certificate {
-  header: { issued: number; leaves: number; root: Hex; seal: Hex };
+  header: { issued: number; leaves: number; committee?: number; root: Hex; seal: Hex };
   votes: Vote[];
 }
 
@@ -103,13 +104,13 @@ export function withoutPadding({ inclusion, certificate }: Receipt): Receipt {
 
 /** The same for a verified bundle. A field that is nested deeply enough could not even be stored. */
 export function bundleWithoutPadding({ inclusions, certificate: { header, votes } }: Bundle): Bundle {
-  const { issued, leaves, root, seal } = header;
+  const { issued, leaves, committee, root, seal } = header;
   return {
     inclusions: inclusions.map(({ transfer, run, earlier, leaf, path, first_path }) => {
       return { transfer, run, earlier, leaf, path, first_path };
     }),
     certificate: {
-      header: { issued, leaves, root, seal },
+      header: { issued, leaves, ...(committee ? { committee } : {}), root, seal },
       votes: votes.map(({ voter, shortfalls, signature }) => ({
         voter,
         shortfalls: shortfalls.map(({ run, accepted }) => ({ run, accepted })),
@@ -185,7 +186,7 @@ function checkVotes(network: Network, { header, votes }: Certificate): void {
   const start = join(
     u64(network.genesis.epoch),
     u64(header.issued),
-    u32(header.leaves),
+    leavesBytes(header),
     hex(header.root, 32),
     hex(header.seal, 32),
   );

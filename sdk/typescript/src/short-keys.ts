@@ -5,11 +5,10 @@ import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex, join, u64, type Hex } from "./bytes.ts";
-import { hintsCode, parseHints, parseShortReceipt, type Settled } from "./code.ts";
+import { hintsCode, parseHints, parseShortReceipt, settledBytes, type Settled } from "./code.ts";
 import { demand, judge, LanternError } from "./errors.ts";
 import type { Network } from "./network.ts";
 import type { Store } from "./outbox.ts";
-import { transferBytes } from "./transfer.ts";
 
 const SIGNING = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSING = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -79,7 +78,7 @@ export class ShortKeys {
   verify(code: string, hints?: string): Settled {
     const { network } = this;
     const { settled, signature, signers } = parseShortReceipt(code);
-    const { epoch, transfer, issued, dated } = settled;
+    const { epoch, transfer } = settled;
     const isOurs = epoch === network.genesis.epoch && signers.length === this.#seats.length;
     demand(isOurs, "it is from another committee");
     demand(signers.filter(Boolean).length >= network.quorum, "fewer than a quorum of validators signed it");
@@ -95,7 +94,7 @@ export class ShortKeys {
     });
 
     return judge(() => {
-      const statement = network.message(join(u64(epoch), transferBytes(transfer), u64(issued), u64(dated)));
+      const statement = network.message(settledBytes(settled));
       const message = bls.shortSignatures.hash(join(utf8ToBytes("lantern/settled"), statement), SIGNING);
       const key = points.reduce((a, b) => a.add(b));
       demand(bls.shortSignatures.verify(sum, message, key), "it was altered, or is from another network");

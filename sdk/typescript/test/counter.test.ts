@@ -29,6 +29,8 @@ test("short receipts and their keys get the verdicts of the vectors", async () =
   const { transfer, issued, dated } = short;
   const { epoch } = network.genesis;
   assert.deepEqual(keys.verify(` ${short.code}\r\n`), { epoch, transfer, issued, dated });
+  const lineup = vectors.lineups.hash;
+  assert.deepEqual(keys.verify(short.code_under_lineup), { epoch, transfer, issued, lineup });
   assert.equal(keys.hints(transfer.reference), short.till_hints);
   assert.throws(() => keys.verify(short.no_quorum), /fewer than a quorum/);
   assert.throws(() => keys.verify(short.second_key.code), { code: "unknown_key" });
@@ -37,11 +39,12 @@ test("short receipts and their keys get the verdicts of the vectors", async () =
   assert.throws(() => keys.verify(short.second_key.code, short.till_hints), { code: "unknown_key" });
   assert.equal(transferCode(signTransfer(network, alice, transfer)), short.signed_transfer);
 
-  for (let at = 0; at < short.code.length; at += 9) {
-    const altered = short.code.slice(0, at) + (short.code[at] === "A" ? "B" : "A") + short.code.slice(at + 1);
-    for (const code of [altered, short.code.slice(0, at)])
-      assert.throws(() => keys.verify(code), { code: /invalid|unknown_key/ });
-  }
+  for (const good of [short.code, short.code_under_lineup])
+    for (let at = 0; at < good.length; at += 9) {
+      const altered = good.slice(0, at) + (good[at] === "A" ? "B" : "A") + good.slice(at + 1);
+      for (const code of [altered, good.slice(0, at)])
+        assert.throws(() => keys.verify(code), { code: /invalid|unknown_key/ });
+    }
 });
 
 test("a till takes a short receipt once, and only for its own sale", async (t) => {

@@ -16,6 +16,7 @@ import {
   verifyTransfer,
 } from "../src/index.ts";
 import { decodeReceipt } from "../src/receipt-bytes.ts";
+import { verifyManyRead } from "../src/read-many.ts";
 import { verifyBundle } from "../src/receipt.ts";
 import { Signer } from "../src/signer.ts";
 import { verifyRead, verifyUndecided } from "../src/read.ts";
@@ -191,4 +192,32 @@ test("the undecided list is the union of a quorum of pages, as far as all of the
     assert.throws(() => verifyUndecided(network, query, after, bad), INVALID);
   }
   assert.throws(() => verifyUndecided(network, query, null, pages), INVALID);
+});
+
+test("what is signed under a lineup verifies, unless it mixes two", () => {
+  const { receipt, pages, mixed_pages } = vectors.lineups;
+  const { after } = pages[0].statement;
+  assert.deepEqual(verifyReceipt(network, receipt.json), vectors.batch.transfers[2]);
+  assert.equal(verifyUndecided(network, vectors.query, after, pages).transfers.length, 2);
+  for (const bad of [mixed_pages, [vectors.undecided_pages[0], ...pages.slice(1)]])
+    assert.throws(() => verifyUndecided(network, vectors.query, after, bad), /different lineups/);
+});
+
+test("what an unknown committee signed is refused as such, and cannot pass for the known one's", () => {
+  const { receipt, read, pages } = structuredClone(vectors.lineups.unknown_committee);
+  assert.deepEqual(decodeReceipt(hexToBytes(receipt.bytes)), receipt.json);
+  const witnesses = read.witnesses.map((it: object) => ({ ...it, changes: [], edges: null }));
+  const many = { ...read, counters: [witnesses[0].counters], witnesses };
+  const { nonce, account } = vectors.query;
+  const checks = [
+    () => verifyReceipt(network, receipt.json),
+    () => verifyRead(network, vectors.query, read),
+    () => verifyManyRead(network, { nonce, accounts: [account] }, many),
+    () => verifyUndecided(network, vectors.query, pages[0].statement.after, pages),
+  ];
+  for (const check of checks) assert.throws(check, { code: "invalid", message: /committee.*Upgrade/ });
+
+  const named = [receipt.json.certificate.header, read, many, ...pages.map((it: any) => it.statement.lineup)];
+  for (const it of named) it.committee = 0;
+  for (const check of checks) assert.throws(check, /a signature is wrong/);
 });

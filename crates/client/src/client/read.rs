@@ -14,7 +14,7 @@ use lantern_protocol::{
     api::{AccountView, UndecidedQuery},
 };
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -118,29 +118,25 @@ impl Client {
         let attempt = |gateway: Gateway| async move {
             let pages: Vec<Signed<UndecidedPage>> =
                 gateway.post("/v1/reads/undecided", &asked).await?;
+            UndecidedPage::verify_quorum(&self.network, &pages).map_err(|it| gateway.lied(it))?;
             self.merge(&asked, &pages)
-                .ok_or_else(|| gateway.lied("it is not a quorum's answer"))
+                .ok_or_else(|| gateway.lied("it answers another question"))
         };
         self.race(self.hedge, attempt)
             .await
             .map_err(Error::Unanswered)
     }
 
-    /// The union of a quorum's pages, as far as all of them reach.
+    /// The union of a quorum's verified pages, as far as all of them reach.
     fn merge(
         &self,
         asked: &UndecidedQuery,
         pages: &[Signed<UndecidedPage>],
     ) -> Option<UndecidedList> {
-        let signers: BTreeSet<_> = pages.iter().map(|page| page.signer).collect();
         let answers = |page: &Signed<UndecidedPage>| {
             (page.statement.query, page.statement.after) == (asked.query, asked.after)
-                && page.verify(&self.network).is_ok()
         };
-        if signers.len() < self.network.quorum()
-            || signers.len() < pages.len()
-            || !pages.iter().all(answers)
-        {
+        if !pages.iter().all(answers) {
             return None;
         }
 

@@ -11,6 +11,7 @@ mod entries;
 mod fixture;
 mod forgeries;
 mod lanes;
+mod lineups;
 mod longest;
 mod many_reads;
 mod merkle;

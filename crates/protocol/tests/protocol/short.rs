@@ -54,8 +54,22 @@ impl Scene {
     }
 
     fn shares(&self, sequence: u64) -> BTreeMap<ValidatorId, BlsSignature> {
-        let share = |sharer: &Sharer| sharer.share(&self.network, &self.settled(sequence));
+        self.shares_of(&self.settled(sequence))
+    }
+
+    fn shares_of(&self, settled: &Settled) -> BTreeMap<ValidatorId, BlsSignature> {
+        let share = |sharer: &Sharer| sharer.share(&self.network, settled);
         (0..).zip(self.sharers.iter().map(share)).collect()
+    }
+
+    fn receipt_under(&mut self, lineup: Lineup) -> ShortReceipt {
+        let occasion = Occasion::new(ISSUED, lineup).hashed();
+        let settled = Settled {
+            occasion,
+            ..self.settled(0)
+        };
+        let shares = self.shares_of(&settled);
+        (self.gateway.combine(&self.network, settled, &shares, None)).unwrap()
     }
 
     fn receipt(&mut self, wanted: Option<&KeyHints>) -> ShortReceipt {
@@ -110,6 +124,7 @@ fn lone_share(scene: &Scene) -> ShortReceipt {
 
 pub fn vectors() -> Value {
     let (mut scene, mut other) = (Scene::new(network()), Scene::two_faced());
+    let under_lineup = scene.receipt_under(crate::lineups::lineup());
     let (receipt, keys) = (scene.receipt(None), scene.gateway.keys());
     let bad_key = |(name, key, _): Bad<_>| json!({ "name": name, "json": key });
     json!({
@@ -120,6 +135,7 @@ pub fn vectors() -> Value {
         "dated": ISSUED + 1_500,
         "shares": Vec::from_iter(scene.shares(0).into_values()),
         "code": receipt.to_code(),
+        "code_under_lineup": under_lineup.to_code(),
         "no_quorum": lone_share(&scene).to_code(),
         "till_hints": keys.hints(&network(), receipt.settled.transfer.reference).to_code(),
         "second_key": { "json": other.gateway.keys().list().keys[0], "code": other.receipt(None).to_code() },
@@ -177,6 +193,34 @@ fn a_short_receipt_with_any_byte_changed_or_without_a_quorum_is_refused() {
         Ok(receipt)
     );
     assert!((0..code.len()).all(|end| ShortReceipt::from_code(&code[..end]).is_err()));
+}
+
+#[test]
+fn a_short_receipt_under_a_lineup_verifies_with_the_same_keys_and_covers_its_hash() {
+    let mut scene = Scene::new(network());
+    let (dated, receipt) = (
+        scene.receipt(None),
+        scene.receipt_under(crate::lineups::lineup()),
+    );
+    let verify = |bytes: &[u8]| {
+        scene
+            .gateway
+            .keys()
+            .verify(&network(), &decode(bytes).ok()?)
+            .ok()
+    };
+    let bytes = encode(&receipt);
+    assert_eq!(
+        (verify(&bytes), bytes.len()),
+        (Some(receipt.settled), encode(&dated).len() + 32)
+    );
+    for at in 0..bytes.len() {
+        assert_eq!(
+            verify(&spoilt(&bytes, |bytes| bytes[at] ^= 1)),
+            None,
+            "byte {at}"
+        );
+    }
 }
 
 #[test]

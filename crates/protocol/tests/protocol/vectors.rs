@@ -100,6 +100,7 @@ fn vectors() -> Value {
         "bundles": Value::from_iter(bundles::good().iter().map(both)),
         "gateway_order": gateway_order(),
         "lanes": crate::lanes::vectors(),
+        "lineups": crate::lineups::vectors(),
         "query": reads::query(),
         "reads": good_reads(),
         "bad_reads": refused(reads::bad()),
