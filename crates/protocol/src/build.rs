@@ -14,7 +14,7 @@ const MODIFIED: &str = ".modified";
 
 static RUNNING: OnceLock<Build> = OnceLock::new();
 
-/// A release's version and the commit that it was built from, written like `0.1.0+3efb171a90c2`.
+/// A release's version and the commit that it was built from, written like `0.3.0+3efb171a90c2`.
 #[derive(
     Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]

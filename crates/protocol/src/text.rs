@@ -11,7 +11,7 @@ pub enum ParseError {
     #[error("this is not a Lantern Pay address, or it is mistyped; copy it again from its owner")]
     Address,
     /// Not a version and a commit.
-    #[error("expected a build, like 0.1.0+3efb171a90c2")]
+    #[error("expected a build, like 0.3.0+3efb171a90c2")]
     Build,
 }
 
