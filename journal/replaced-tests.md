@@ -1711,3 +1711,12 @@ The gateway's comparison of sums [was deleted](decisions/a-feed-is-proved-by-its
 - `an_invoice_does_not_expire_though_a_liar_answers_first_every_time` was expected to fail, and its gateways had no way to give the first receipt. They now give it to a lookup of the earliest, and it passes. Its old case is `…_though_every_gateway_lies_too`, which is still expected to fail.
 - A statement's default dates are now `recorded`. The tests of receipts' dates in `accounts.rs`, `answers.rs` and for Z1692 ask for `dated=made`, and demand the same. `a_backdated_payment_changes_no_period_that_has_ended` uses the default, and passes. Its old case is `…_by_its_receipts_dates`, which is still expected to fail.
 - `a_round_of_the_scrub_looks_up_every_key_of_a_large_history` was expected to fail, and asked only whether a sample was everything. `a_round_of_the_scrub_makes_sure_of_every_key_of_a_large_history` hides keys from a running indexer on ClickHouse, and demands `damage`.
+
+## Wires 3 and 4, and seals
+
+These tested what was deleted. Nothing that a supported release sends or stores lost a test.
+
+- `a_seal_needs_a_quorum…` and its planted bug, the samples of seals and of `ReadWaiting`, and the folders `golden/wire-3` and `wire-4` are gone. Every line of those folders is also in `wire-5`. The golden test passes over six kinds of line there and in `store-6`, and `retired_tags_stay_reserved` shows that they no longer decode.
+- `validators_that_are_too_old_are_not_asked_about_credits`, `a_validator_that_speaks_an_earlier_version…` and the case of wire 4 in `ninety_nine_long_answers…` are gone, since no validator that connects is too old for those requests.
+- `old_validators_are_cut_off_from_finality…` makes the same assertions of version 2 and wire 6, in place of version 1 and wire 5.
+- `a_validator_that_is_old_or_still_loading…` is renamed. Its first validator now has a link that takes nothing compact, in place of one of wire 4.

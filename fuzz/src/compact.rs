@@ -43,7 +43,7 @@ fn packed(lineup: Lineup) -> Vec<RequestFrame> {
     for name in decode::<Manifest>(&blobs[&state.manifest]).expect("it is a manifest") {
         packer.learn(fingerprinter.piece(0, &name, &blobs[&name]));
     }
-    packer.set_link(0, Some(VERSIONS.reads));
+    packer.set_link(0, true);
     packer.tick(0);
     let (_, RequestFrame { id, .. }) = packer.poll().expect("it asks for the coverage");
     let reply = Reply::Coverage(DIRECTORY.coverage());

@@ -1,5 +1,6 @@
 //! A small network, and a well-signed value of every kind on it. No fuzzer would guess a signature.
 
+use crate::lineups;
 use lantern_client::{
     PaymentLink,
     short::{Code as _, Combiner, Settled, Sharer, ShortKeys, ShortReceipt},
@@ -321,7 +322,6 @@ pub fn requests() -> Vec<Request> {
         Request::Tenure(tenure()),
     ];
     requests.extend(entries().into_iter().map(Request::Deliver));
-    requests.extend(sealing());
     requests.push(Request::Unseen(lantern_protocol::wire::Unseen {
         account: slot.sender,
         lanes: true,
@@ -331,27 +331,8 @@ pub fn requests() -> Vec<Request> {
         3,
         CheckpointRequest { time: 7 },
     )));
-    requests.extend(crate::lineups::requests());
+    requests.extend(lineups::requests());
     requests
-}
-
-/// Each step of making a seal.
-fn sealing() -> [Request; 4] {
-    let (id, batch) = (entries()[0].id(&NETWORK), batch().batch);
-    let (issued, transfers) = (batch.header().issued, batch.transfers()[..1].to_vec());
-    let claim = SealClaim::new(issued, &transfers);
-    let parts = vec![(id, transfers.clone())];
-    let signatures = (1..4).map(|id| (id, signed(id, claim).signature)).collect();
-    [
-        Request::WantSealed(vec![(id, vec![0])]),
-        Request::OfferSeal(SealOffer { issued, parts }),
-        Request::SignedSeal(signed(3, claim)),
-        Request::Deliver(Entry::Seal(Box::new(Seal {
-            issued,
-            transfers,
-            signatures,
-        }))),
-    ]
 }
 
 pub fn page() -> Page {
@@ -415,14 +396,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         )),
         Reply::ReadResult(
             vec![Counters::default()],
-            signed(
-                1,
-                ReadResult {
-                    leaves: 1,
-                    root: Digest::default(),
-                    committee: 0,
-                },
-            ),
+            signed(1, Query::result(0, 1, Digest::default())),
         ),
         Reply::Undecided(undecided()),
         Reply::Credits(credits()),
@@ -451,7 +425,6 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Checkpoint(Some(checkpoint())),
         Reply::Blob(vec![1, 2, 3]),
         Reply::Timing(Default::default()),
-        Reply::ReadWaiting(vec![0, 2]),
         Reply::Relayed(signed(
             1,
             RelayedMessage {
@@ -474,10 +447,12 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Rejected(RequestError::Invalid(Invalid::Root)),
     ];
 
-    let later = read_replies()
-        .into_iter()
-        .chain(roster_replies())
-        .chain(crate::lineups::replies());
+    let later = [
+        read_replies(),
+        roster_replies().into(),
+        lineups::replies().into(),
+    ]
+    .concat();
     (replies.into_iter().chain(later))
         .map(|reply| encode(&ReplyFrame { id: 1, reply }))
         .collect()

@@ -55,6 +55,31 @@ impl Format {
     }
 }
 
+/// How the lines begin whose kinds no supported release ever sent or logged. Their tags stay reserved.
+const RETIRED: [&str; 6] = [
+    "Deliver 0202",
+    "WantSealed 1f",
+    "OfferSeal 20",
+    "SignedSeal 21",
+    "ReadWaiting 13",
+    "Learnt 0202",
+];
+
+fn is_retired(line: &str) -> bool {
+    RETIRED.iter().any(|start| line.starts_with(start))
+}
+
+#[test]
+fn retired_tags_stay_reserved() {
+    assert!(tags::<Request>().is_disjoint(&[31, 32, 33].into()));
+    assert!(!tags::<Reply>().contains(&19) && !tags::<Entry>().contains(&2));
+    let error = Record::try_from_slice(&[2, 2]).unwrap_err();
+    assert!(
+        error.to_string().contains("Unexpected variant tag"),
+        "{error}"
+    );
+}
+
 /// Names each listed variant. The `match` has no wildcard, so the list must be complete. A variant that has been
 /// renamed keeps its label in the files, as `Variant = "Label"`, so that a rename shows no difference there.
 macro_rules! names {
@@ -110,15 +135,20 @@ fn pin(format: Format, file: &str, lines: &[(&str, Vec<u8>)]) {
         fs::create_dir_all(newest.with_file_name("")).unwrap();
         fs::write(&newest, &text).unwrap();
     }
+    let is_same =
+        |frozen: String| (frozen.lines().filter(|line| !is_retired(line))).eq(text.lines());
     assert!(
-        fs::read_to_string(&newest).is_ok_and(|frozen| frozen == text),
+        fs::read_to_string(&newest).is_ok_and(is_same),
         "this build does not write what {newest:?} holds: see the top of this test"
     );
 
     for earlier in (0..format.versions.reads).map(|version| format.path(version, file)) {
         for frozen in fs::read_to_string(&earlier).unwrap_or_default().lines() {
             let is_kept = text.lines().any(|line| line == frozen);
-            assert!(is_kept, "{earlier:?} no longer holds: {frozen:.40}");
+            assert!(
+                is_kept || is_retired(frozen),
+                "{earlier:?} no longer holds: {frozen:.40}"
+            );
         }
     }
 }
@@ -156,7 +186,7 @@ fn requests_keep_their_bytes() {
         Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
-        WantCheckpoint WantSealed OfferSeal SignedSeal
+        WantCheckpoint
         ReportInDoubt LaneRead Lanes Blocked Rosters Ballot Tenure);
     pin_kinds(
         WIRE,
@@ -192,7 +222,7 @@ fn replies_keep_their_bytes() {
     let name = names!(Reply: PartBarrier PartResult PartLaneResult Pushed Coverage
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
-        Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes Spell
+        Page Entries Report Rejected Notices Timing SharedEntries LaneResult Lanes Spell
         Rosters RosterReport Tenures ShortKey Share);
     pin_kinds(
         WIRE,
@@ -269,10 +299,6 @@ fn records_keep_their_bytes() {
         _ => None,
     });
     let receipt = receipt.unwrap();
-    let seal = requests().find_map(|request| match request {
-        Request::Deliver(seal @ Entry::Seal(_)) => Some(seal),
-        _ => None,
-    });
     let extension = Extension::new(&receipt, LogIndex(7), 0, false);
     let stretch = (receipt.inclusion.transfer.sender, 2, 9);
     let others = [
@@ -289,7 +315,6 @@ fn records_keep_their_bytes() {
         Record::Established(true),
         Record::Alone(lantern_protocol::time::WallTime(7)),
         Record::Reported(vec![(3, lantern_protocol::time::WallTime(7))]),
-        Record::Learnt(seal.unwrap().into()),
     ];
 
     let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established Alone Reported);

@@ -62,7 +62,7 @@ class Wire:
                 ext(13, [0, 2, 8, 7]),
                 ext(19, [1, 2]),
                 ext(20, [1, 2]),
-                ext(16, sized(2, sized(1, b"lantern/5"), sized(1, b"lantern/4"))),
+                ext(16, sized(2, sized(1, b"lantern/5"))),
                 ext(51, sized(2, b"\0\x1d", sized(2, sodium.crypto_scalarmult_base(share)))),
             ),
         )

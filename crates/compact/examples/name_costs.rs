@@ -76,7 +76,7 @@ fn start(accounts: u64) -> (Packer, Directory) {
     println!("to take in {accounts} accounts: a gateway {learning:.1?}, a validator {adding:.1?}");
 
     directory.cover(0);
-    packer.set_link(0, Some(VERSIONS.reads));
+    packer.set_link(0, true);
     packer.tick(0);
     let (_, RequestFrame { id, .. }) = packer.poll().expect("it asks for the coverage");
     let reply = Reply::Coverage(directory.coverage());

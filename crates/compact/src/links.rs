@@ -4,10 +4,7 @@
 //! million accounts, 33 liars can do that to one in twenty.
 
 use ahash::RandomState;
-use lantern_protocol::{
-    Millis, ValidatorId,
-    wire::{Coverage, Request},
-};
+use lantern_protocol::{Millis, ValidatorId, wire::Coverage};
 use std::collections::{HashMap, hash_map::Entry};
 
 /// How often a validator is asked, until it can name all that we know.
@@ -45,10 +42,10 @@ impl Links {
         }
     }
 
-    /// Notes that a link has opened with this `version` of the wire, or can take nothing compact.
-    pub fn reset(&mut self, validator: ValidatorId, version: Option<u8>) {
+    /// Notes that a link has opened, or that it can take nothing compact.
+    pub fn reset(&mut self, validator: ValidatorId, is_up: bool) {
         self.replace(validator, None);
-        self.links[usize::from(validator)].may_ask = version >= Some(Request::Coverage.version());
+        self.links[usize::from(validator)].may_ask = is_up;
     }
 
     /// Who must now be asked, because it is not known to cover the `checkpoint`.

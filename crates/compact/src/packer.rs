@@ -99,9 +99,9 @@ impl Packer {
         }
     }
 
-    /// Notes that a link has opened, with this `version` of the wire, or has broken.
-    pub fn set_link(&mut self, validator: ValidatorId, version: Option<u8>) {
-        self.links.reset(validator, version);
+    /// Notes that a link has opened, or has broken.
+    pub fn set_link(&mut self, validator: ValidatorId, is_up: bool) {
+        self.links.reset(validator, is_up);
     }
 
     /// Asks the questions of its own that are due at this steady time.
@@ -151,7 +151,7 @@ impl Packer {
         match (answer.id, &answer.reply) {
             (COVERAGE, Reply::Coverage(told)) => self.links.hear(from, told, self.sent.serial),
             (COVERAGE, Reply::Rejected(RequestError::Busy | RequestError::NotReady)) => {}
-            (COVERAGE, _) => self.links.reset(from, None),
+            (COVERAGE, _) => self.links.reset(from, false),
             (id, reply) if id == self.sweeps_id => {
                 self.sweep.hear(now, from, reply, &mut self.known.write())
             }

@@ -101,7 +101,7 @@ impl World {
         *validator = Validator::default();
         validator.directory.add(self.accounts.clone());
         validator.directory.cover(self.state.transfers);
-        self.packer.set_link(id, Some(VERSIONS.reads));
+        self.packer.set_link(id, true);
         self.wait(1_000);
     }
 
@@ -324,12 +324,12 @@ fn accounts_opened_to_share_every_prefix_cost_no_round_trip() {
 }
 
 #[test]
-fn a_validator_that_is_old_or_still_loading_gets_what_it_can_read() {
+fn a_validator_that_takes_nothing_compact_or_is_still_loading_gets_what_it_can_read() {
     let mut world = World::new();
     let accounts = world.accounts.clone();
-    world.packer.set_link(0, Some(4));
+    world.packer.set_link(0, false);
     world.validators[1] = Validator::default();
-    world.packer.set_link(1, Some(VERSIONS.reads));
+    world.packer.set_link(1, true);
     world.wait(1_000);
     assert_eq!(world.pay(&accounts), [160, 147, 91, 91]);
 

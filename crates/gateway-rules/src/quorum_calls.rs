@@ -521,15 +521,13 @@ impl QuorumCall {
         self.ask(context, id, silent);
     }
 
-    /// Those that can leave out the locks that it has seen are asked to.
-    fn ask(&mut self, context: &mut Context, id: RequestId, mut to: Vec<ValidatorId>) {
-        if let Some(shorter) = self.seen.shorter(&self.request) {
-            let is_able = |peer: &mut _| context.peers.speaks(*peer, shorter.version());
-            let able: Vec<_> = to.extract_if(.., is_able).collect();
-            self.abridged.extend(&able);
-            context.ask_again(id, able, shorter);
+    /// They are asked to leave out the locks that it has seen.
+    fn ask(&mut self, context: &mut Context, id: RequestId, to: Vec<ValidatorId>) {
+        let shorter = self.seen.shorter(&self.request);
+        if shorter.is_some() {
+            self.abridged.extend(&to);
         }
-        context.ask_again(id, to, self.request.clone());
+        context.ask_again(id, to, shorter.unwrap_or_else(|| self.request.clone()));
     }
 
     /// Answers the caller, if there is one and there are replies enough. Returns whether it did.

@@ -176,11 +176,6 @@ impl Intake {
         let bytes = borsh::object_length(&entry).map_err(|_| Invalid::Size)?;
 
         let state = &mut *self.state.lock();
-        if let Entry::Seal(_) = entry {
-            // It has no receipts. Those come from the feed of whoever logged the entries that it stands for.
-            state.remember(id);
-            return Ok(0);
-        }
         let transfers = entry.transfers();
         let is_new = |&leaf: &usize| state.ledger.insert(transfers[leaf].slot());
         let (new, old): (Vec<_>, Vec<_>) = certified.into_iter().flatten().partition(is_new);

@@ -240,8 +240,6 @@ impl Copying {
         let (mut next, mut missed) = (from, 0);
         while next < until && !parcel.is_full() {
             match read_entry(&*self.storage, LogIndex(next)) {
-                // A seal has no receipts. Whoever logged the entries that it stands for copies those.
-                Ok(Some(lantern_protocol::Entry::Seal(_))) => {}
                 Ok(Some(entry)) => parcel.push(entry),
                 Ok(None) if self.jump == Some(next) || !self.is_jump(next) => {}
                 _ => missed += 1,

@@ -2,8 +2,8 @@
 //! not matter who brings one.
 
 use crate::{
-    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Seal, Statement,
-    Transfer, Verify, crypto::tag, encode, verify::require,
+    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Statement, Transfer,
+    Verify, crypto::tag, encode, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -213,8 +213,7 @@ pub enum Entry {
     Batch(Arc<Batch>, Certificate),
     /// One run is final, from its start through a receipt's transfer.
     Receipt(Box<ProvedRun>),
-    /// Some transfers are final, on a quorum's word. It gives no receipt for them.
-    Seal(Box<Seal>),
+    // Tag 2 is reserved, on the wire and in the log.
 }
 
 impl From<Receipt> for Entry {
@@ -241,7 +240,6 @@ impl Entry {
                 return Listing::CertifiedSet(CertifiedSet::new(batch.header(), certified));
             }
             Self::Receipt(run) => encode(&(1u8, &run.transfers)),
-            Self::Seal(seal) => return Listing::Id(seal.claim().id),
         };
         Listing::Id(Digest::of(&[tag::ENTRY, &what]))
     }
@@ -251,7 +249,6 @@ impl Entry {
         match self {
             Self::Batch(batch, _) => batch.transfers(),
             Self::Receipt(run) => &run.transfers,
-            Self::Seal(seal) => &seal.transfers,
         }
     }
 
@@ -263,14 +260,6 @@ impl Entry {
                 .filter(|run| !run.is_empty())
                 .collect(),
             Self::Receipt(run) => std::iter::once(0..run.transfers.len()).collect(),
-            Self::Seal(seal) => {
-                let mut end = 0;
-                let leaves = |run: &[Transfer]| {
-                    end += run.len();
-                    end - run.len()..end
-                };
-                (seal.transfers.chunk_by(|a, b| b.follows(a)).map(leaves)).collect()
-            }
         }
     }
 }
@@ -283,7 +272,6 @@ impl Verify for Entry {
                 certificate.verify(network)
             }
             Self::Receipt(run) => run.receipt.verify(network),
-            Self::Seal(seal) => seal.verify(network),
         }
     }
 }

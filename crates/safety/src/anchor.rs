@@ -126,7 +126,6 @@ fn fingerprint(record: &Record) -> Vec<u8> {
         Record::Learnt(entry) => match &**entry {
             Entry::Batch(_, certificate) => encode(&(1u8, certificate)),
             Entry::Receipt(run) => encode(&(2u8, Digest::of(&[&encode(run.receipt())]))),
-            Entry::Seal(seal) => encode(&(4u8, seal.claim())),
         },
         Record::Extends(extension) => encode(&(2u8, extension.hash)),
         record => encode(&(3u8, record)),

@@ -196,7 +196,7 @@ pub(super) fn read_extended(
         Record::Extends(earlier) => read_extended(disk, base, *earlier)?,
         Record::Learnt(entry) => match &*entry {
             Entry::Receipt(run) => (run.receipt().clone(), base),
-            Entry::Batch(..) | Entry::Seal(_) => return Err(Gone),
+            Entry::Batch(..) => return Err(Gone),
         },
         _ => return Err(Gone),
     };

@@ -239,7 +239,6 @@ impl Validator {
                     replica.learn_finding(Finding::Blocked(hint));
                 }
             }
-            Request::WantSealed(_) | Request::OfferSeal(_) | Request::SignedSeal(_) => {}
             Request::WantCheckpoint(request) => self.checkpoints.on_request(replica, &request),
             Request::Propose(cut) => self.checkpoints.on_cut(replica, cut),
             Request::Endorse(endorsement) => {

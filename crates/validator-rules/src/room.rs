@@ -58,7 +58,7 @@ impl Room {
                     (None, certificate_weight(certificate))
                 }
                 Entry::Batch(batch, _) => (Some(batch.header()), entry_weight(entry)),
-                Entry::Receipt(_) | Entry::Seal(_) => (None, entry_weight(entry)),
+                Entry::Receipt(_) => (None, entry_weight(entry)),
             };
             if self.left >= Some(weight as u64) {
                 paid_for.extend(header);
@@ -99,7 +99,7 @@ impl Room {
 fn widened(replica: &Replica, entry: &Entry) -> Option<Entry> {
     match entry {
         Entry::Receipt(run) => replica.with_unlogged_batch(&run.receipt().certificate),
-        Entry::Batch(..) | Entry::Seal(_) => None,
+        Entry::Batch(..) => None,
     }
 }
 

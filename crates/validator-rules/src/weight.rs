@@ -54,7 +54,6 @@ pub fn entry_weight(entry: &Entry) -> usize {
             let run = size_of_val(&*inclusion.earlier) + size_of_val(&*inclusion.first_path);
             certificate_weight(&receipt.certificate) + run + 600
         }
-        Entry::Seal(seal) => size_of_val(seal.signatures.as_slice()),
     };
     size_of_val(entry.transfers()) + proof
 }

@@ -204,7 +204,6 @@ fn why_awaited(
 ) -> Option<Reason> {
     let page = match answer {
         Answer::Silent => return Some(Reason::Silent),
-        Answer::Outdated => return Some(Reason::Outdated),
         Answer::Page(page) => page,
     };
     let needs_approval = matches!(stage, Stage::Approving | Stage::Bound);

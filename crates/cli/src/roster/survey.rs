@@ -19,8 +19,6 @@ const GRACE: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Silent,
-    /// Its build knows nothing of rosters.
-    Outdated,
     Page(RosterPage),
 }
 
@@ -56,7 +54,6 @@ impl Survey {
     pub fn check_is_newest(&self, network: &Network) -> Result<()> {
         let counts = |answer: &&Answer| match answer {
             Answer::Silent => false,
-            Answer::Outdated => true,
             Answer::Page(page) => page.is_voting,
         };
         let (voters, quorum) = (self.answers.iter().filter(counts).count(), network.quorum());
@@ -136,10 +133,6 @@ async fn ask(
     let dialer = folder.dialer(id, None);
     dialer.follow(moves, id);
     let connection = dialer.connect().await?;
-    if connection.version < Request::Rosters(rosters.borrow().rank()).version() {
-        return Ok(Answer::Outdated);
-    }
-
     let mut outsider = Outsider::new(folder, connection);
     loop {
         let asked = rosters.borrow().rank();

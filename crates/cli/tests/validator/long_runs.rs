@@ -44,7 +44,7 @@ async fn each_is_exported_whole_after_a_kill_and_peers_catch_up_from_them() {
         from = page.until;
         exported.extend(page.entries.into_iter().map(|entry| match entry {
             Entry::Receipt(run) => run.receipt().clone(),
-            Entry::Batch(..) | Entry::Seal(_) => panic!("nobody had the batch"),
+            Entry::Batch(..) => panic!("nobody had the batch"),
         }));
     }
     assert!(exported == receipts);

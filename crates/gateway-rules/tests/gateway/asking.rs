@@ -161,25 +161,16 @@ fn long_account_information_is_not_fetched_from_all_of_a_large_committee() {
     }
 }
 
-/// Z186. A validator that is too old to leave locks out is asked for them all.
+/// Z186.
 #[test]
 fn ninety_nine_long_answers_hide_no_far_lock() {
-    for version in [4, 5] {
-        let (mut world, _) = a_hundred_with_a_far_lock(300);
-        world.input(
-            0,
-            Input::Speaks {
-                validator: 99,
-                version,
-            },
-        );
-        let run: Vec<_> = (0..70).map(|slot| world.transfer(1, slot, 2, 3)).collect();
-        for validator in &mut world.validators {
-            run[..69].iter().for_each(|&signed| validator.lock(signed));
-        }
-        world.validators[99].lock(run[69]);
-        assert!(look(&mut world) == (run, 400));
+    let (mut world, _) = a_hundred_with_a_far_lock(300);
+    let run: Vec<_> = (0..70).map(|slot| world.transfer(1, slot, 2, 3)).collect();
+    for validator in &mut world.validators {
+        run[..69].iter().for_each(|&signed| validator.lock(signed));
     }
+    world.validators[99].lock(run[69]);
+    assert!(look(&mut world) == (run, 400));
 }
 
 #[test]

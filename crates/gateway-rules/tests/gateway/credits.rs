@@ -1,7 +1,7 @@
 //! Asking which payments a read counted.
 
 use crate::{scripted::Role, world::World};
-use lantern_gateway_rules::{Call, Input, Response};
+use lantern_gateway_rules::{Call, Response};
 use lantern_protocol::{CreditsQuery, ValidatorId, Verify as _, api::Code};
 
 /// Who signed the pages that the gateway answers with.
@@ -27,24 +27,5 @@ fn every_answer_that_comes_in_time_is_passed_on_and_f_plus_one_will_do() {
     world.cast(1..2, Role::Dark);
     assert_eq!(ask(&mut world), Ok(vec![2, 3]));
     world.cast(2..3, Role::Dark);
-    assert_eq!(ask(&mut world), Err(Code::Unavailable));
-}
-
-#[test]
-fn validators_that_are_too_old_are_not_asked_about_credits() {
-    let mut world = World::new(4, 20);
-    let downgrade = |world: &mut World, validator| {
-        world.input(
-            0,
-            Input::Speaks {
-                validator,
-                version: 4,
-            },
-        )
-    };
-    downgrade(&mut world, 0);
-    downgrade(&mut world, 1);
-    assert_eq!(ask(&mut world), Ok(vec![2, 3]));
-    downgrade(&mut world, 2);
     assert_eq!(ask(&mut world), Err(Code::Unavailable));
 }

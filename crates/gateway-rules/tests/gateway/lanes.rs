@@ -130,36 +130,6 @@ fn a_thawed_account_shows_what_is_held_and_is_contested_only_by_a_new_opening() 
     assert_eq!((weights(&again), again.contested), (vec![40], true));
 }
 
-#[test]
-fn a_validator_that_speaks_an_earlier_version_is_asked_nothing_about_lanes() {
-    let mut world = world();
-    let (validator, version) = (2, 4);
-    world.input(0, Input::Speaks { validator, version });
-    let (nonce, account) = (Nonce([1; 16]), wallet(1).address());
-    ask(&mut world, Call::Lanes(account));
-    ask(
-        &mut world,
-        Call::LaneRead(LaneQuery {
-            nonce,
-            account,
-            lane: 1,
-        }),
-    );
-    ask(&mut world, Call::Read(Query { nonce, account }));
-    world.run(3_000);
-
-    let is_new = |request: &Request| matches!(request, Request::Lanes(_) | Request::LaneRead(_));
-    assert!((world.requests()).all(|(to, request)| !is_new(request) || !to.contains(&2)));
-    assert_eq!(
-        request(&world, |one| matches!(one, Request::LaneRead(_))).0,
-        [0, 1, 3]
-    );
-    assert_eq!(
-        request(&world, |one| matches!(one, Request::Read(_))).0,
-        [0, 1, 2, 3]
-    );
-}
-
 /// What becomes of a payment if so many validators say that an opening blocks it, and the rest are dark.
 fn blocked_by(refusers: ValidatorId) -> (Code, bool) {
     let mut world = world();

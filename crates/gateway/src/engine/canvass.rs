@@ -46,7 +46,6 @@ impl Canvasses {
     /// Sends the questions behind all else that waits on each link.
     pub fn begin(&mut self, canvass: Canvass, links: &[Link]) {
         let (id, request) = (canvass.id, Request::ShortKey);
-        let version = request.version();
         let ask_key = Frame::new(&RequestFrame { id, request });
         let mut open = Open {
             heard: canvass.heard,
@@ -54,7 +53,7 @@ impl Canvasses {
             owe_shares: BTreeSet::new(),
         };
 
-        let can_answer = |(_, link): &(_, &Link)| link.is_up() && link.version() >= version;
+        let can_answer = |(_, link): &(_, &Link)| link.is_up();
         for (seat, link) in (0..).zip(links).filter(can_answer) {
             if canvass.keys_of.contains(&seat) {
                 open.owe_keys.insert(seat);

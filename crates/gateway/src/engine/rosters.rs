@@ -50,22 +50,16 @@ impl RosterFollower {
         self.ask_at = now + ASK_EVERY;
 
         let request = Request::Rosters(self.rosters.borrow().rank());
-        let can_answer = |link: &Link| link.is_up() && link.version() >= request.version();
         if !*self.has_caught_up.borrow() {
             self.ask_at = now + ASK_EVERY / 5;
             let frame = Frame::new(&RequestFrame {
                 id: 0,
                 request: request.clone(),
             });
-            for (id, link) in links.iter().enumerate() {
-                if can_answer(link) {
-                    link.send(frame.clone());
-                } else if link.is_up() {
-                    // Its build knows of no rosters.
-                    self.note_level(id);
-                }
+            for link in links.iter().filter(|link| link.is_up()) {
+                link.send(frame.clone());
             }
-        } else if let Some(place) = self.order.iter().position(|&id| can_answer(&links[id])) {
+        } else if let Some(place) = self.order.iter().position(|&id| links[id].is_up()) {
             links[self.order[place]].send(Frame::new(&RequestFrame { id: 0, request }));
             self.order.rotate_left(place + 1);
         }

@@ -340,7 +340,6 @@ impl Gateway {
                     (0..queries).for_each(|_| read.finish(clock.now() - due));
                 }
             }
-            Reply::ReadWaiting(_) => {}
             other => self
                 .stage
                 .violate(format!("an honest gateway was told {other:?}")),

@@ -67,11 +67,11 @@ impl Rosters {
 
     /// The oldest version of the wire that a validator may speak.
     ///
-    /// One that knows nothing of lanes would answer reads without their payments. So it is cut off, and can follow no quorum.
-    /// That begins at finality, so a quorum has cut it off before any lane can open.
+    /// One that cannot read the next rules' messages is cut off, and can follow no quorum. That begins at finality, so a
+    /// quorum has cut it off before those rules apply.
     pub fn oldest_validator(&self) -> u8 {
-        match self.final_protocol() >= Protocol::THAWS {
-            true => 5,
+        match self.final_protocol() >= Protocol::LINEUPS {
+            true => 6,
             false => VERSIONS.writes,
         }
     }

@@ -23,17 +23,6 @@ impl Request {
     pub fn version(&self) -> u8 {
         match self {
             _ if self.names_a_lineup() => 6,
-            Self::ReportInDoubt { .. } => 4,
-            Self::LaneRead(_) | Self::Lanes(_) | Self::Blocked(_) | Self::Credits(_) => 5,
-            Self::WantCheckpoint(_)
-            | Self::WantSealed(_)
-            | Self::OfferSeal(_)
-            | Self::SignedSeal(_)
-            | Self::Deliver(crate::Entry::Seal(_)) => 5,
-            Self::AwaitParts(_) | Self::Unseen(_) => 5,
-            Self::Rosters(_) | Self::Ballot(_) | Self::Tenure(_) => 5,
-            Self::Coverage | Self::Compact(_) | Self::MayWait(_) => 5,
-            Self::ShortKey | Self::Shorten(..) => 5,
             _ => super::VERSIONS.writes,
         }
     }
@@ -105,9 +94,6 @@ impl Request {
             | Self::Proofs(_)
             | Self::Blocked(_)
             | Self::WantCheckpoint(_)
-            | Self::WantSealed(_)
-            | Self::OfferSeal(_)
-            | Self::SignedSeal(_)
             | Self::Ballot(_)
             | Self::Tenure(_)
             | Self::Propose(_)

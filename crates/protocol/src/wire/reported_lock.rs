@@ -15,7 +15,7 @@ pub struct ReportedLock {
     /// A second transfer in the same slot. A validator has one if it lost its disk and its peers
     /// reported both. It cannot tell which it voted for, so it votes for neither.
     pub conflicting: Option<SignedTransfer>,
-    /// Further transfers in the slot, which it kept. Before version 5 there are none.
+    /// Further transfers in the slot, which it kept.
     pub others: Vec<SignedTransfer>,
     /// Whether its peers reported still more transfers in this slot, which it did not keep. On a network that thaws,
     /// no payment among those is larger than the second largest that it kept.

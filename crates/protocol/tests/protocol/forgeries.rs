@@ -104,20 +104,7 @@ impl Forger {
     }
 
     fn entries(&mut self) -> Vec<Entry> {
-        vec![self.batch_entry(), self.receipt().into(), self.seal()]
-    }
-
-    fn seal(&mut self) -> Entry {
-        let transfers = batch().batch.transfers().to_vec();
-        let claim = SealClaim::new(ISSUED, &transfers);
-        let signatures = (0..4)
-            .map(|id| (id, self.statement(id, claim).signature))
-            .collect();
-        Entry::Seal(Box::new(Seal {
-            issued: ISSUED,
-            transfers,
-            signatures,
-        }))
+        vec![self.batch_entry(), self.receipt().into()]
     }
 
     fn barrier(&mut self, signer: ValidatorId) -> Signed<ReadBarrier> {
@@ -246,16 +233,7 @@ const REQUESTS: &[Sample<Request>] = &[
         from: START,
     },
     |_| Request::Export(START),
-    |forger| Request::Deliver(forger.seal()),
     |forger| Request::WantCheckpoint(forger.statement(1, CheckpointRequest { time: ISSUED })),
-    |_| Request::WantSealed(vec![(Digest::default(), vec![0])]),
-    |_| {
-        Request::OfferSeal(SealOffer {
-            issued: ISSUED,
-            parts: vec![(Digest::default(), batch().batch.transfers().to_vec())],
-        })
-    },
-    |forger| Request::SignedSeal(forger.statement(1, SealClaim::new(ISSUED, &[]))),
     |_| Request::Notices {
         recipients: vec![1],
         from: START,
@@ -446,7 +424,6 @@ const REPLIES: &[Sample<Reply>] = &[
     |_| Reply::Tenures(BorshDeserialize::deserialize(&mut [0; 16].as_slice()).unwrap()),
     |_| Reply::Spell(lantern_protocol::wire::Spell(7)),
     |_| Reply::Timing(Default::default()),
-    |_| Reply::ReadWaiting(vec![1]),
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
     |_| Reply::Blob(vec![1]),
     |forger| {
@@ -540,8 +517,7 @@ fn signatures_in_request(request: &Request) -> usize {
             RelayPayload::Reply(answer) => 1 + signatures_in_reply(&answer.reply),
         },
         Request::Propose(_) | Request::Endorse(_) | Request::Ballot(_) => 1,
-        Request::WantCheckpoint(_) | Request::SignedSeal(_) | Request::Tenure(_) => 1,
-        Request::WantSealed(_) | Request::OfferSeal(_) => 0,
+        Request::WantCheckpoint(_) | Request::Tenure(_) => 1,
         // These votes mean nothing without their batch. `vouches.rs` spoils them, through `RequestFrame::vouched`.
         Request::Vouch(_) => 0,
         // The rules refuse a compact request. They take what it expands to.
@@ -598,7 +574,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
             signatures_in_reply(&Reply::Report(report.clone())) + signatures_in_roster(latest)
         }
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
-        Reply::Notices(_) | Reply::Timing(_) | Reply::ReadWaiting(_) | Reply::Spell(_) => 0,
+        Reply::Notices(_) | Reply::Timing(_) | Reply::Spell(_) => 0,
         Reply::Payments(page) => page
             .bundles
             .iter()
@@ -631,7 +607,6 @@ fn signatures_in_entry(entry: &Entry) -> usize {
     match entry {
         Entry::Batch(_, certificate) => certificate.votes.len(),
         Entry::Receipt(run) => run.receipt().certificate.votes.len(),
-        Entry::Seal(seal) => seal.signatures.len(),
     }
 }
 
@@ -689,40 +664,4 @@ fn a_request_with_any_one_signature_spoilt_is_refused() {
 fn a_reply_with_any_one_signature_spoilt_is_refused() {
     let verify = |reply, network: &Network| ReplyFrame { id: 1, reply }.verify(network);
     spoil_each_signature(REPLIES, signatures_in_reply, verify);
-}
-
-#[test]
-fn a_seal_needs_a_quorum_for_those_very_transfers_and_votes_will_not_do() {
-    let Entry::Seal(seal) = Forger::new(None).seal() else {
-        unreachable!()
-    };
-    let changed = |change: &dyn Fn(&mut Seal)| {
-        let mut seal = (*seal).clone();
-        change(&mut seal);
-        seal.verify(&network())
-    };
-    let votes = Forger::new(None).certificate().votes;
-    let votes: Vec<_> = votes
-        .iter()
-        .map(|vote| (vote.voter, vote.signature))
-        .collect();
-
-    assert_eq!(changed(&|seal| seal.signatures.truncate(3)), Ok(()));
-    assert_eq!(
-        changed(&|seal| seal.signatures.truncate(2)),
-        Err(Invalid::Quorum)
-    );
-    assert_eq!(
-        changed(&|seal| seal.transfers[0].amount += 1),
-        Err(Invalid::Signature)
-    );
-    assert_eq!(changed(&|seal| seal.issued += 1), Err(Invalid::Signature));
-    assert_eq!(
-        changed(&|seal| seal.transfers.reverse()),
-        Err(Invalid::Order)
-    );
-    assert_eq!(
-        changed(&|seal| seal.signatures = votes.clone()),
-        Err(Invalid::Signature)
-    );
 }

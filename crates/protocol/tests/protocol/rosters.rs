@@ -110,11 +110,12 @@ fn a_chain_takes_only_the_next_open_roster() {
 #[test]
 fn old_validators_are_cut_off_from_finality_and_the_version_applies_from_the_opening() {
     let mut rosters = Rosters::new(&network());
+    let draft = spoilt(&draft(), |draft| draft.protocol = Protocol::LINEUPS);
     let steps = [Step::Back, Step::Commit, Step::Open].map(|step| {
-        assert!(rosters.learn(prove(draft(), step, &[0, 1, 2])));
+        assert!(rosters.learn(prove(draft.clone(), step, &[0, 1, 2])));
         (rosters.oldest_validator(), rosters.protocol().0)
     });
-    assert_eq!(steps, [(wire::VERSIONS.writes, 0), (5, 0), (5, 1)]);
+    assert_eq!(steps, [(5, 0), (6, 0), (6, 2)]);
 }
 
 #[test]

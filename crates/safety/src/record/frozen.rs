@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Batch, Certificate, Entry, Header, Lineup, Receipt, Seal, Signature, SignedBatch, Transfer,
+    Batch, Certificate, Entry, Header, Lineup, Receipt, Signature, SignedBatch, Transfer,
 };
 use std::{borrow::Cow, io, sync::Arc};
 
@@ -25,7 +25,7 @@ struct StoredSignedBatch<'a> {
 enum StoredEntry<'a> {
     Batch(StoredBatch<'a>, Cow<'a, Certificate>),
     Receipt(Cow<'a, Receipt>),
-    Seal(Cow<'a, Seal>),
+    // Tag 2 is reserved. No network ever logged it.
 }
 
 impl<'a> StoredBatch<'a> {
@@ -71,7 +71,6 @@ pub(super) fn write_entry(entry: &Entry, writer: &mut impl io::Write) -> io::Res
             StoredEntry::Batch(StoredBatch::of(batch), Cow::Borrowed(certificate))
         }
         Entry::Receipt(run) => StoredEntry::Receipt(Cow::Borrowed(run.receipt())),
-        Entry::Seal(seal) => StoredEntry::Seal(Cow::Borrowed(seal)),
     };
     stored.serialize(writer)
 }
@@ -82,6 +81,5 @@ pub(super) fn read_entry(reader: &mut impl io::Read) -> io::Result<Arc<Entry>> {
             Entry::Batch(batch.open()?, certificate.into_owned())
         }
         StoredEntry::Receipt(receipt) => receipt.into_owned().into(),
-        StoredEntry::Seal(seal) => Entry::Seal(seal.into_owned().into()),
     }))
 }

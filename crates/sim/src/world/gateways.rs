@@ -7,7 +7,7 @@ use lantern_gateway_rules::{Call, Effect, Gateway, Input, Response, Settings, Ti
 use lantern_protocol::{
     Batch, Certificate, Millis, SignedTransfer, ValidatorId, Verified,
     api::Code,
-    wire::{ReplyFrame, Request, RequestFrame, VERSIONS},
+    wire::{ReplyFrame, Request, RequestFrame},
 };
 use std::sync::Arc;
 
@@ -82,7 +82,7 @@ impl Gateways {
                 let up = scene.cluster.is_running(validator);
                 if std::mem::replace(&mut process.links[usize::from(validator)], up) != up {
                     process.handle(scene, Input::Link { validator, up });
-                    (process.packer).set_link(validator, up.then_some(VERSIONS.reads));
+                    (process.packer).set_link(validator, up);
                 }
             }
         }
@@ -195,7 +195,7 @@ impl Process {
             .narrate(format_args!("party {party} is a gateway: {cheat:?}"));
         let mut packer = Packer::new(&scene.cluster.founding.network, scene.now());
         for validator in scene.cluster.validators() {
-            packer.set_link(validator, Some(VERSIONS.reads));
+            packer.set_link(validator, true);
         }
         Self {
             party,

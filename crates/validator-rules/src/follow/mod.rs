@@ -285,7 +285,7 @@ impl Follower {
             let was_lacking = !replica.feed().knows(&id);
             let batch = match &entry {
                 Entry::Batch(batch, _) => Some(batch.header()),
-                Entry::Receipt(_) | Entry::Seal(_) => None,
+                Entry::Receipt(_) => None,
             };
             if replica.learn(entry, Some(peer)) {
                 replica.count(Event::Fetched);

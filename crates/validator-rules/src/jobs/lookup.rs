@@ -56,7 +56,7 @@ impl Lookup {
                 let mut watched = hashbrown::HashSet::<Address, _>::with_hasher(hasher);
                 watched.extend(accounts);
                 let is_wanted = |transfer: &Transfer| watched.contains(&transfer.recipient);
-                let (bundles, until, gap) = stretch.scan(disk, is_wanted, |entry| {
+                let (bundles, until, gap) = stretch.scan(disk, |entry| {
                     let bundle = bundle(network, &entry, is_wanted)?;
                     Some((bundle.size(), bundle))
                 });
@@ -72,7 +72,7 @@ impl Lookup {
                 watched.extend(recipients);
                 let is_wanted =
                     |transfer: &Transfer| watched.contains(&Notices::prefix(&transfer.recipient));
-                let (found, until, gap) = stretch.scan(disk, is_wanted, |entry| {
+                let (found, until, gap) = stretch.scan(disk, |entry| {
                     let found = notices(network, &entry, is_wanted);
                     Some((found.len() * REPLY_BYTES / MAX_NOTICES, found))
                 });
@@ -85,7 +85,7 @@ impl Lookup {
             }
             Self::Export(mut stretch) => {
                 let (entries, until, gap) =
-                    stretch.scan(disk, |_| true, |entry| Some((entry_weight(&entry), entry)));
+                    stretch.scan(disk, |entry| Some((entry_weight(&entry), entry)));
                 Reply::Export(Export {
                     entries,
                     until,
@@ -100,11 +100,10 @@ impl Lookup {
 
 impl Stretch {
     /// Reads entries in order, and collects what `pick` makes of them, with its size, while there is room.
-    /// Also returns where it stopped, and whether it missed anything. A seal has no receipts, so it misses any in one that `is_wanted`.
+    /// Also returns where it stopped, and whether it missed anything.
     fn scan<T>(
         &mut self,
         disk: &dyn Disk,
-        is_wanted: impl Fn(&Transfer) -> bool,
         mut pick: impl FnMut(Entry) -> Option<(usize, T)>,
     ) -> (Vec<T>, Position, bool) {
         let first = self.from.max(LogIndex(disk.first()));
@@ -134,10 +133,6 @@ impl Stretch {
             gap |= entry.is_err();
             let Ok(Some(entry)) = entry else { continue };
             scanned += entry_weight(&entry) / speed;
-            if let Entry::Seal(seal) = &entry {
-                gap |= seal.transfers.iter().any(&is_wanted);
-                continue;
-            }
 
             match pick(entry) {
                 Some((size, _)) if !budget.take(size) => {
@@ -234,6 +229,5 @@ fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) 
             })
         }
         Entry::Receipt(run) => run.receipt().bundle(wanted),
-        Entry::Seal(_) => None,
     }
 }

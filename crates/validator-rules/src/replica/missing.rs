@@ -85,7 +85,7 @@ impl Missing {
 
     /// Strikes off what `entry` certifies. Returns how many receipts that is.
     pub fn strike(&mut self, network: &Network, entry: &Entry) -> u64 {
-        if self.is_empty() || matches!(entry, Entry::Seal(_)) {
+        if self.is_empty() {
             return 0;
         }
         let leaves = entry.certified(network).into_iter().flatten();

@@ -47,7 +47,7 @@ impl Pusher {
         let page = super::page(replica, to.source, cursor, checkpoint);
         if let Some(peer) = to.source.validator().filter(|_| to.relayed.is_none()) {
             self.subscribers.remove(&peer);
-            if to.version >= 5 && reaches_the_end(&page) {
+            if reaches_the_end(&page) {
                 let subscriber = Subscriber {
                     to: Return { id: 0, ..to },
                     polled_at: replica.now().steady,
