@@ -1720,3 +1720,10 @@ These tested what was deleted. Nothing that a supported release sends or stores 
 - `validators_that_are_too_old_are_not_asked_about_credits`, `a_validator_that_speaks_an_earlier_version…` and the case of wire 4 in `ninety_nine_long_answers…` are gone, since no validator that connects is too old for those requests.
 - `old_validators_are_cut_off_from_finality…` makes the same assertions of version 2 and wire 6, in place of version 1 and wire 5.
 - `a_validator_that_is_old_or_still_loading…` is renamed. Its first validator now has a link that takes nothing compact, in place of one of wire 4.
+## With the fixes of Z3001, Z2101 and Z2104
+
+- In `gateway-rules/tests/gateway/rivals.rs`, `assert_kept`, the two tests `a_rival_is_handed_…`, `a_full_memory_forgets_…` and `a_new_refusal_does_not_undo_…` demanded that a rival be handed a transfer that was let go, which is Z3002. They still demand that the rival is never sent while validators hold the first. The last now gets `missing_predecessor`, which is Z3005. A scripted validator now never denies a slot that it has locked, as a real one does not.
+- The tests of Z1400 and Z1706, `an_overdraft_is_named_truly_…` and `a_sender_that_keeps_paying_behind_an_overdraft_…` demanded `insufficient_funds` beside a validator that had not refused so, which is Z2104. They demand `pending`, with that reason.
+- `a_hold_that_is_shorter_than_a_round_…` allows 3 s of simulated time, and not 2, since the reason now takes a read. For the same cause `through_random_withdrawals_…` met no refusal, and has ten more plays with longer waits.
+- `a_siblings_refusal_is_not_applied_to_a_rival` expected the rival to be handed the withdrawn transfer. It is now passed on, and the crossing refusal must come out as `pending`.
+- `a_payment_that_a_validator_has_locked_is_finished_…`, its twin in TypeScript's `till.test.ts` and the recorded `call_offs` demanded that `cancel` send a payment that is shown. The validator now finishes it, and the wallet must send nothing.

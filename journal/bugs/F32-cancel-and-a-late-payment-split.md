@@ -12,6 +12,11 @@
 
 A second model checked this argument. It holds only for wallets under today's protocol, and does not show that no protocol could mend this. A call-off pays only its owner, so the owner could give the held money to the payee, if the ledger credited that slot once. That is a sketch, and is not built.
 
+Since [Z3001](Z3001-a-cancel-jams-or-pays.md), the owner's wallet and any gateway that has seen the call-off never send the payment. The race now needs someone else to send it, at another gateway, within a round trip of the call-off.
+
+That cannot be mended while a validator votes once for a slot. The payment's holder, acting alone, must get it paid. The owner, acting alone, must get it cancelled. If both always learnt one outcome, with `f` validators silent and no bound on delay, the two would have solved consensus.
+So a mend must let the owner give way. A call-off would take two rounds. The first only asks validators to refuse the payment, and the owner may release them from that instead of beginning the second. That changes the voting rules, and is not built.
+
 **Test.** `a_payment_that_races_its_call_off_is_paid_or_cancelled`, in `crates/client/tests/sdk/cancelling.rs`, is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that no wallet can avoid the split, and a ledger that credited the slot once might still let an honest owner pay the held money to its payee.

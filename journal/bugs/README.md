@@ -847,8 +847,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2160](Z2160-a-tenure-that-is-told-late-keeps-its-fence.md) | 1 | A tenure that reached its peers late kept its fence | Fixed |
 | [Z2102](Z2102-other-accounts-use-up-a-first-try.md) | 2 | After a partition, reads and lookups miss certified transfers whose votes were not split | Partly fixed |
 | [Z2103](Z2103-an-outage-lengthens-a-frozen-backoff.md) | 2 | After a one-way cut, a certified transfer stays missed, and an abandoned opening stuck, for ten minutes | Fixed |
-| [Z2101](Z2101-an-undelivered-credit-is-called-no-funds.md) | 3 | Just after validators lose each other, money whose receipt is undelivered is called `insufficient_funds` | Open |
-| [Z2104](Z2104-a-late-batch-locks-a-refused-transfer.md) | 2 | A transfer that got `insufficient_funds` is paid unasked, or the gateway forwards its rival | Open |
+| [Z2101](Z2101-an-undelivered-credit-is-called-no-funds.md) | 3 | Just after validators lose each other, money whose receipt is undelivered is called `insufficient_funds` | Fixed |
+| [Z2104](Z2104-a-late-batch-locks-a-refused-transfer.md) | 2 | A transfer that got `insufficient_funds` is paid unasked, or the gateway forwards its rival | Fixed |
 | [Z2141](Z2141-after-an-accepted-loss-one-store-from-before.md) | 1 | After an accepted loss, one store from before it reverses later payments at every validator | Open |
 | [Z2270](Z2270-a-stale-row-lets-anchor-enrol-skip-its.md) | 1 | A stale row lets `anchor enrol` skip its check. With one liar, a slot gets two receipts | Open |
 | [Z2271](Z2271-a-key-file-whose-anchor-was-left-on.md) | 1 | A key file whose anchor was left on `619b9194` can vote after the upgrade. With one liar, a slot gets two receipts | Open |
@@ -873,3 +873,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3105](Z3105-a-shops-wrong-clock.md) | 2 | A shop's wrong clock expires invoices, or stops sales, and nothing says so | Fixed |
 | [Z3310](Z1875-a-liar-dates-a-payment-late.md) | 2 | With no indexer, one liar makes a shop call a punctual payment late | Fixed |
 | [Z3309](U20-a-payment-has-no-one-date.md) | 2 | By default, a shop's statement of a period that has ended can change | Fixed |
+| [Z3001, Z3002, Z3401](Z3001-a-cancel-jams-or-pays.md) | 1 | After an outage, `cancel` never ends, or sends the payment | Fixed |
+| [Z3005](Z3005-a-gap-stays-pending.md) | 3 | After one cut, a gateway never says why a transfer waits | Fixed |
+| [Z3205](Z3205-submit-gives-anothers-receipt.md) | 2 | `Client.submit` resolves with another transfer's receipt | Fixed |

@@ -12,7 +12,7 @@ The gateway forgot a transfer once a quorum had served it for `max_hold_ms`, on 
 
 ## The fix
 
-The timer is deleted, with its count of outages. [The memory](../../crates/gateway-rules/src/pool/let_go.rs) gives a transfer up only when a quorum refuses it, or to make room. It will now often be full, so a transfer that is let go again counts as the newest.
+The timer is deleted, with its count of outages. [The memory](../../crates/gateway-rules/src/pool/doubts.rs) gives a transfer up only when a quorum refuses it, or to make room. It will now often be full, so a transfer that is let go again counts as the newest.
 
 ## What it cost
 

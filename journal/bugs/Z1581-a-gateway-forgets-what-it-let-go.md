@@ -12,7 +12,7 @@ What a gateway has let go is only in its memory, which is bounded.
 
 ## The fix
 
-A validator denies no receipt for a slot that it has locked. So a gateway that has forgotten is [wary](../../crates/gateway-rules/src/pool/wariness.rs): it looks up each sender's first slot, and forwards the transfer only once a quorum has denied the receipt.
+A validator denies no receipt for a slot that it has locked. So a gateway that has forgotten is [wary](../../crates/gateway-rules/src/pool/doubts.rs): it looks up each sender's first slot, and forwards the transfer only once a quorum has denied the receipt.
 Otherwise the holders finish theirs, and the rival gets `conflict`. No liar can hold a payment up by that, unless its vote is needed anyway. It ends once a quorum has shown no locks, or has voted for 10 s.
 
 **What is left.** Holders that need longer to finish. Senders beyond 1,024 at once. Validators of `619b9194`, which deny such a receipt. And a lock that a quorum lacks, whose holders then race the rival, as a second gateway would.

@@ -1,6 +1,6 @@
 # Z2101: Just after validators lose each other, money whose receipt is undelivered is called `insufficient_funds`
 
-> 2027-01-09, `aade21d3`. Rank 3. **Open.**
+> 2027-01-09, `aade21d3`. Rank 3. **Fixed.**
 
 ## How it showed
 
@@ -11,10 +11,10 @@ After 3 s it got `insufficient_funds`. To send it again worked 1 to 3 s later.
 
 Nobody accepted the transfer, so the gateway takes nobody to be behind, and offers no relay. The one for stranded locks comes after about 4 s, and `refused_hold_ms` is 3 s.
 
-## Why it is open
+## The fix
 
-No fix was built. By reading, an earlier offer would seldom be enough, since a validator uses a relay only once its peer's link has been silent for 2 s. To hold the answer while validators have locks would delay every true refusal on a busy network.
+The timer now gives only `pending`. Before it says that money is lacking, a gateway makes a quorum read of the account, which waits for every lock that pays it, and then tries once more. [The decision](../decisions/validators-know-what-they-hold.md#refusals) has the cost.
 
 ## Tests
 
-[Its script](../../check/open-bugs/validators/z2101_an_undelivered_credit_is_called_no_funds.py) shows it.
+`money_that_may_have_a_receipt_is_not_called_lacking`, in `gateway-rules/tests/gateway/refusals.rs`.

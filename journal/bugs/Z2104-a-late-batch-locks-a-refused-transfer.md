@@ -1,6 +1,6 @@
 # Z2104: A transfer that got `insufficient_funds` is paid unasked, or the gateway forwards its rival
 
-> 2027-01-09, `aade21d3`. Rank 2. **Open.**
+> 2027-01-09, `aade21d3`. Rank 2. **Fixed.**
 
 ## How it showed
 
@@ -11,10 +11,11 @@ That one locked the transfer, and had it paid. If another validator died, and a 
 
 A quorum's refusal frees the slot at the gateway. The other `f` may vote on those batches for a minute more, and one lock is enough to finish a transfer.
 
-## Why it is open
+## The fix
 
-No fix was built. The gateway could keep the slot until every validator has answered, or the batch is too old. But a dark validator looks the same as a slow link. Beside one, every refused transfer would then keep out its `cancel` for a minute after each try.
+No refusal frees a slot: a rival waits until a quorum has denied the slot's receipt. And the answer is `pending` until every validator that may have been sent the transfer has refused it. [The decision](../decisions/validators-know-what-they-hold.md) has the cost.
+Even `insufficient_funds` is not final, since anyone who has the bytes can send them again, and its `next` says so.
 
 ## Tests
 
-[Its script](../../check/open-bugs/validators/z2104_a_refused_transfer_is_paid_unasked.py) shows it.
+Those marked Z2104 in `gateway-rules/tests/gateway/refusals.rs`.

@@ -212,6 +212,9 @@ pub struct Failure {
     /// it. Siblings pass this on as a mark among the slots.
     #[borsh(skip)]
     pub has_heard_all: Option<bool>,
+    /// With `pending`: why validators refuse it for now, if that may not be the last word. Siblings do not pass it on.
+    #[borsh(skip)]
+    pub reason: Option<Code>,
 }
 
 impl From<Code> for Failure {
@@ -221,6 +224,7 @@ impl From<Code> for Failure {
             proof: None,
             blocked: None,
             has_heard_all: None,
+            reason: None,
         }
     }
 }

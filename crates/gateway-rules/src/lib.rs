@@ -190,7 +190,7 @@ impl Gateway {
         context.quorums.clear();
 
         context.poll_status();
-        self.submit.tick(context);
+        self.submit.tick(context, &mut self.reads);
         self.quorum_calls.tick(context);
         self.feed.tick(context, &mut self.reads);
         self.reads.tick(context);

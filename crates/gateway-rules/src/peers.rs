@@ -26,6 +26,8 @@ struct Peer {
     version: Option<u8>,
     /// When its link last opened.
     connected: Instant,
+    /// When it last broke.
+    disconnected: Instant,
     heard: Option<Instant>,
     /// When it last gave a status or a vote. One whose anchor or disk hangs gives neither, but answers other questions.
     served: Instant,
@@ -123,6 +125,8 @@ impl Peers {
         if up {
             peer.connected = now;
             self.next_poll = self.next_poll.min(now + tuning::FIRST_POLL);
+        } else {
+            peer.disconnected = now;
         }
 
         self.no_quorum_since =
@@ -152,6 +156,13 @@ impl Peers {
             .zip(&self.peers)
             .filter(|(_, peer)| !peer.down)
             .map(|(validator, _)| validator)
+    }
+
+    /// The last time at which it can have been sent a batch, unless any such batch is too old for its vote.
+    pub fn reached_until(&self, validator: ValidatorId, now: Instant) -> Option<Instant> {
+        let peer = self.peer(validator);
+        let last = if peer.down { peer.disconnected } else { now };
+        (now < last + Duration(self.clock_offsets.end as u64)).then_some(last)
     }
 
     /// Whether it has been silent for longer than a round lasts. A validator that was heard since may only be

@@ -9,13 +9,14 @@
 //! `flow` allows. A run must never start after slots that are only locked: an equivocator could lock different predecessors at
 //! different validators, and get a receipt that can never settle.
 
-mod let_go;
+mod doubts;
 mod sender;
 mod sendings;
+mod stall;
 mod turns;
-mod wariness;
 
 pub use sender::Pooled;
+pub use stall::FundsRead;
 
 use super::{
     Client, Failure, Ticket,
@@ -26,25 +27,24 @@ use super::{
     siblings::SiblingId,
     tuning::{CHORES_AT_ONCE, flow::CALM_INTERVAL, pool as tuning},
 };
+use doubts::Doubts;
 use hashbrown::HashMap;
-use lantern_protocol::{
-    BASE_DEPTH, Lane, MAX_BATCH, MAX_RUN, SignedTransfer, Slot, Transfer, api::Code,
-};
+use lantern_protocol::{BASE_DEPTH, Lane, MAX_BATCH, MAX_RUN, SignedTransfer, Slot, api::Code};
 use lantern_safety::{Duration, Instant};
-use let_go::LetGo;
+use lantern_wallet_rules::calls_off;
 use sender::{Schedule, Sender, SentRun, State};
+use stall::Next;
 use std::{
     cmp::Reverse,
     collections::{BTreeSet, BinaryHeap},
 };
-use wariness::Wariness;
 
 /// Why a transfer was not pooled.
 pub enum Unpooled {
-    /// This other transfer has its slot, here or perhaps at a validator.
+    /// This other transfer has its slot: someone waits for it here, or it is a call-off.
     Conflicting(Box<SignedTransfer>),
-    /// Its slot is settled, and a later transfer of the sender is waiting.
-    Replayed,
+    /// Its slot is settled and a later transfer is waiting, or votes are still out for a rival that nobody wants.
+    NotNow,
     Crowded,
 }
 
@@ -80,7 +80,7 @@ pub struct Runs {
     pub repeats: usize,
     /// The slots to look up, for senders whose runs may be replays, each with the client in whose turn that is done.
     pub to_look_up: Vec<(Client, Slot)>,
-    /// The same, for senders that [wait](wariness) until a quorum has denied the receipt.
+    /// The same, for senders that [wait](doubts) until a quorum has denied the receipt.
     pub to_clear: Vec<(Client, Slot)>,
     /// Whether any of those was held back before.
     pub is_stalled: bool,
@@ -90,8 +90,9 @@ pub struct Pool {
     /// Boxed, because nothing is batched while the table grows, and in a backlog it would move 50 MB.
     senders: HashMap<Lane, Box<Sender>, ahash::RandomState>,
     schedule: Schedule,
-    let_go: LetGo,
-    wariness: Wariness,
+    doubts: Doubts,
+    /// The reads that stalled senders need, until the caller takes them.
+    pub to_read: Vec<(Client, FundsRead)>,
     /// The turns that senders keep, and until when.
     kept_turns: HashMap<Lane, (Instant, Instant), ahash::RandomState>,
     next_sweep: Instant,
@@ -112,8 +113,8 @@ impl Pool {
         Self {
             senders: HashMap::with_hasher(context.hasher()),
             schedule: Schedule::new(context.hasher()),
-            let_go: LetGo::new(context),
-            wariness: Wariness::beginning(context.now),
+            doubts: Doubts::new(context),
+            to_read: Vec::new(),
             kept_turns: HashMap::with_hasher(context.hasher()),
             next_sweep: Instant::ZERO,
             oldest_progress: Instant::ZERO,
@@ -144,7 +145,15 @@ impl Pool {
         let index = sender.find(signed.transfer.sequence).ok()?;
         let pooled = &mut sender.transfers[index];
         if pooled.signed.transfer != signed.transfer {
-            return Some(Err(Unpooled::Conflicting(Box::new(pooled.signed))));
+            return Some(Err(match pooled.is_abandoned() {
+                true => Unpooled::NotNow,
+                false => Unpooled::Conflicting(Box::new(pooled.signed)),
+            }));
+        }
+        if pooled.is_abandoned()
+            && let Err(call_off) = self.doubts.check_wanted(&signed.transfer)
+        {
+            return Some(Err(Unpooled::Conflicting(call_off)));
         }
         let has_ticket = pooled.add_ticket(by);
         let owner = sender.owner;
@@ -175,10 +184,13 @@ impl Pool {
         by: Submitter,
         signed: SignedTransfer,
     ) -> Result<(), Unpooled> {
+        if calls_off(&signed.transfer) {
+            self.call_off(context, signed);
+        }
         if let Some(joined) = self.join(context, by, &signed) {
             return joined;
         }
-        let sendings = self.let_go.admit(&signed).map_err(Unpooled::Conflicting)?;
+        let sendings = (self.doubts.admit(&signed.transfer)).map_err(Unpooled::Conflicting)?;
 
         let (address, sequence) = (signed.transfer.lane(), signed.transfer.sequence);
         let sender = self.senders.entry(address).or_insert_with(|| {
@@ -202,7 +214,7 @@ impl Pool {
         });
         let index = sender.find(sequence).expect_err("nothing has its slot");
         if sequence < sender.settled_below {
-            return Err(Unpooled::Replayed);
+            return Err(Unpooled::NotNow);
         }
         if sender.transfers.len() >= tuning::MAX_FOR_A_SENDER && index > 0 {
             return Err(Unpooled::Crowded);
@@ -211,10 +223,14 @@ impl Pool {
         let pooled = Pooled::new(signed, sendings, by, sender.cause_of_wait(context, by));
         sender.transfers.insert(index, Box::new(pooled));
         context.clients.hold(by.owner.client);
+        if sendings.is_in_doubt() {
+            (sender.has_rival, sender.cleared_from) = (true, u64::MAX);
+        }
 
         // A run that is out for votes keeps its places, even if this should have led it. Otherwise a sender that
         // sent its transfers backwards could have a whole run voted on for each, outside the window.
         match sender.state {
+            State::Away { .. } if sender.has_rival => self.schedule.requeue(context, sender),
             State::Away { .. } => sender.pass_on(context, index),
             _ if index == 0 && sender.sent.is_none() => self.schedule.requeue(context, sender),
             State::Waiting if sender.stall.is_none() => {
@@ -230,6 +246,25 @@ impl Pool {
             self.drop_transfer(context, slot, Code::Overloaded);
         }
         Ok(())
+    }
+
+    /// Stops all who wait for the payment that `call_off` is for, so that it goes in no new batch.
+    fn call_off(&mut self, context: &mut Context, call_off: SignedTransfer) {
+        let slot = call_off.transfer.slot();
+        let Some(payment) = self.get(slot).filter(|it| !calls_off(&it.signed.transfer)) else {
+            return;
+        };
+        let (tickets, sendings) = (Vec::from_iter(payment.tickets()), payment.sendings);
+        self.doubts.call_off(call_off, sendings);
+        for ticket in tickets {
+            context.unconfirm(ticket, slot, &Code::Pending.into());
+            self.withdraw(context, ticket, slot);
+        }
+    }
+
+    fn get(&self, slot: Slot) -> Option<&Pooled> {
+        let sender = self.senders.get(&slot.lane())?;
+        Some(&sender.transfers[sender.find(slot.sequence).ok()?])
     }
 
     /// Brings these senders into the processor's cache. They have not been touched for a round trip, and in a loop that
@@ -313,6 +348,17 @@ impl Pool {
         self.drop_transfer(context, slot, Code::Pending);
     }
 
+    /// Drops those of the sender's transfers before the sequence `end` that nobody waits for, since their try is over.
+    fn drop_abandoned(&mut self, context: &mut Context, address: Lane, end: u64) {
+        let transfers = self.senders.get(&address).map(|it| &it.transfers);
+        let run = (transfers.into_iter().flatten()).take_while(|it| it.sequence() < end);
+        let abandoned = run.filter(|it| it.is_abandoned());
+        let slots = Vec::from_iter(abandoned.map(|it| it.signed.transfer.slot()));
+        for slot in slots.into_iter().rev() {
+            self.drop_transfer(context, slot, Code::Pending);
+        }
+    }
+
     /// Drops the pooled transfer at `slot` for this reason, and tells whoever waits for it.
     fn drop_transfer(&mut self, context: &mut Context, slot: Slot, code: Code) {
         let sender = self.senders.get_mut(&slot.lane()).expect("it is pooled");
@@ -322,11 +368,11 @@ impl Pool {
                 .siblings
                 .withdraw_for_good(context.now, home, slot, sender.progressed);
             if slot.sequence < end {
-                sender.transfers[index].sendings.add();
+                sender.transfers[index].sendings.has_left = true;
             }
         }
         if let Some(pooled) = self.take(context, slot, false, |_| true) {
-            self.let_go.take(context, &pooled, &code.into());
+            self.doubts.let_go(context, &pooled, &code.into());
         }
     }
 
@@ -377,7 +423,7 @@ impl Pool {
 
     /// A sibling may have forgotten transfers that validators hold.
     pub fn doubt_siblings(&mut self, now: Instant) {
-        self.wariness.doubt_siblings(now);
+        self.doubts.doubt_siblings(now);
     }
 
     /// Whatever was passed to `sibling` may have been lost, or its outcome may, so all of that is passed again.
@@ -449,13 +495,18 @@ impl Pool {
                 .collect();
         }
 
-        for Reverse((_, address)) in
-            std::iter::from_fn(|| self.misplaced.pop()).take(CHORES_AT_ONCE)
-        {
+        for _ in 0..CHORES_AT_ONCE {
+            let Some(Reverse((_, address))) = self.misplaced.pop() else {
+                return;
+            };
             if let Some(sender) = self.senders.get_mut(&address)
                 && sender.is_misplaced(context)
             {
-                self.schedule.requeue(context, sender);
+                let end = sender.sent.map_or(0, |run| run.end);
+                self.drop_abandoned(context, address, end);
+                if let Some(sender) = self.senders.get_mut(&address) {
+                    self.schedule.requeue(context, sender);
+                }
             }
         }
     }
@@ -463,11 +514,7 @@ impl Pool {
     /// Moves senders, queues those that may go again, and drops those that have waited too long.
     pub fn tick(&mut self, context: &mut Context, may_repeat: bool) {
         self.withdraw_closed(context);
-        // What it forgets while a quorum votes is old, and has long been finished.
-        if self.let_go.take_overflow() && !context.peers.has_voters(context.now) {
-            self.wariness.forget(context);
-        }
-        self.wariness.tick(context);
+        self.doubts.tick(context);
         self.move_senders(context);
 
         let now = context.now;
@@ -585,11 +632,19 @@ impl Pool {
                 continue;
             }
 
-            if let Some(slot) = self.wariness.slot_to_clear(context, sender)
-                && (sender.held_back_for.is_some() || runs.to_clear.len() < limits.lookups)
+            if let Some(slot) = self.doubts.slot_to_clear(context, sender)
+                && (sender.has_rival
+                    || sender.held_back_for.is_some()
+                    || runs.to_clear.len() < limits.lookups)
             {
                 let before = sender.held_back_for.replace(slot.sequence);
-                runs.is_stalled |= before == sender.held_back_for;
+                let is_stalled = before == sender.held_back_for;
+                runs.is_stalled |= is_stalled;
+                let hold = Duration(context.settings.pending_hold_ms);
+                if is_stalled && sender.has_rival && now >= sender.progressed + hold {
+                    self.drop_sender(context, address, &Code::Pending.into());
+                    continue;
+                }
                 runs.to_clear.push((sender.owner.client, slot));
                 let until = now + tuning::SWEEP_INTERVAL;
                 self.schedule.set_state(sender, State::BackingOff { until });
@@ -616,8 +671,8 @@ impl Pool {
                 runs.repeats += length.min((run.end - first) as usize);
             }
 
-            for (ahead, pooled) in (0..).zip(sender.transfers.range_mut(..length)) {
-                pooled.sendings.add_behind(ahead);
+            for pooled in sender.transfers.range_mut(..length) {
+                pooled.sendings.add_batch(now);
             }
             sender.sent = Some(SentRun {
                 round,
@@ -685,26 +740,6 @@ impl Pool {
         stall.is_some_and(|stall| stall.has_lasted(context, context.settings.refused_hold_ms))
     }
 
-    /// Discounts the sendings that were refused outright in `round`, whose batch has these `transfers`.
-    pub fn count_refusals(&mut self, round: RequestId, transfers: &[Transfer], failed: &FailedRun) {
-        let Some(sender) = self.senders.get_mut(&failed.slot.lane()) else {
-            return;
-        };
-        let is_latest = sender.sent.is_some_and(|run| run.round == round);
-        for (ahead, transfer) in (0..).zip(&transfers[failed.refused.clone()]) {
-            if let Ok(index) = sender.find(transfer.sequence)
-                && let pooled = &mut sender.transfers[index]
-                && pooled.signed.transfer == *transfer
-            {
-                let never_fitted =
-                    failed.follows_a_gap && !pooled.sendings.went_behind_more_than(ahead);
-                pooled
-                    .sendings
-                    .refuse(is_latest && (failed.is_unlocked || never_fitted));
-            }
-        }
-    }
-
     /// Has a sender whose run fell short in `round` back off, or drops it. Returns for how long it has been
     /// stalled, unless it is gone or this is old news.
     pub fn run_failed(
@@ -722,15 +757,21 @@ impl Pool {
         }
 
         let run = sender.sent.take_if(|run| run.round == round)?;
+        self.drop_abandoned(context, address, run.end);
+        let sender = self.senders.get_mut(&address)?;
         if has_met_its_depth || sender.transfers[0].sequence() != failed.slot.sequence {
             self.schedule.requeue(context, sender);
             return None;
         }
 
         sender.blame_a_retry();
-        if let Some(failure) = sender.stall(context, failed, run.at) {
-            self.drop_sender(context, address, &failure);
-            return None;
+        match sender.stall(context, failed, run.at) {
+            Next::Retry => {}
+            Next::Read(read) => self.to_read.push((sender.owner.client, read)),
+            Next::LetGo(failure) => {
+                self.drop_sender(context, address, &failure);
+                return None;
+            }
         }
 
         // A run that `f` validators or fewer refused may have failed because of the network. It keeps its
@@ -774,20 +815,27 @@ impl Pool {
         if let Some(sender) = self.senders.get_mut(&slot.lane())
             && sender.held_back_for == Some(slot.sequence)
         {
-            (sender.held_back_for, sender.cleared_from) = (None, slot.sequence);
+            sender.clear_from(slot.sequence);
             if matches!(sender.state, State::BackingOff { .. }) {
                 self.schedule.wake(context, sender);
             }
         }
     }
 
+    /// A quorum has answered `read`, so its sender may have its last try.
+    pub fn end_read(&mut self, context: &mut Context, read: FundsRead) {
+        if let Some(sender) = self.senders.get_mut(&read.sender)
+            && (sender.stall.as_mut()).is_some_and(|stall| stall.end_read(read, context.now))
+            && matches!(sender.state, State::BackingOff { .. })
+        {
+            self.schedule.wake(context, sender);
+        }
+    }
+
     /// What to say of a transfer for `slot` that there is no room for.
     pub fn crowded_out(&self, slot: Slot) -> Failure {
-        let pooled = self.senders.get(&slot.lane()).and_then(|sender| {
-            let index = sender.find(slot.sequence).ok()?;
-            Some(sender.transfers[index].sendings)
-        });
-        let sendings = pooled.or_else(|| self.let_go.sendings(slot));
+        let pooled = self.get(slot).map(|pooled| pooled.sendings);
+        let sendings = pooled.or_else(|| self.doubts.sendings(slot));
         (sendings.unwrap_or_default()).answer(&Code::Overloaded.into())
     }
 
@@ -811,8 +859,8 @@ impl Pool {
                 true => &Code::Pending.into(),
                 false => failure,
             };
-            pooled.sendings.hear_home(failure.code);
-            self.let_go.take(context, &pooled, failure);
+            pooled.sendings.has_left |= failure.code != Code::Overloaded;
+            self.doubts.let_go(context, &pooled, failure);
         }
     }
 
@@ -855,7 +903,7 @@ impl Pool {
         self.schedule.forget(context, &mut sender);
 
         let applies_to_all = matches!(
-            failure.code,
+            failure.reason.unwrap_or(failure.code),
             Code::Pending | Code::Unavailable | Code::Overloaded
         );
         let of_the_rest = Failure::from(if applies_to_all {
@@ -866,7 +914,7 @@ impl Pool {
         for (index, pooled) in sender.transfers.iter().enumerate() {
             context.clients.release(pooled.client, false);
             let failure = if index == 0 { failure } else { &of_the_rest };
-            self.let_go.take(context, pooled, failure);
+            self.doubts.let_go(context, pooled, failure);
         }
     }
 }

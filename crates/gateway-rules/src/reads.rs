@@ -30,6 +30,7 @@ use super::{
     Client, Response, Ticket,
     context::{Context, RequestId},
     pace::Pace,
+    pool::FundsRead,
     relay,
     tuning::{flow::CALM_INTERVAL, reads as tuning},
 };
@@ -54,6 +55,8 @@ pub enum Reader {
     Caller(Ticket),
     /// The feed needs no proof. It only needs to know which validators have answered.
     Audit(AuditId),
+    /// The pool needs to know only that a quorum has.
+    Pool(FundsRead),
 }
 
 /// One audit of one subscriber to the payment feed.
@@ -98,6 +101,8 @@ pub struct Reads<Q: Kind = Query> {
     /// The queries that were proved after their callers timed out, each with its read and its span.
     late: BTreeMap<Wanted<Q>, (RequestId, usize)>,
     pace: Pace,
+    /// Those that a quorum has answered for the pool, until it takes them.
+    pub ended: Vec<FundsRead>,
 }
 
 impl<Q: Kind> Reads<Q> {
@@ -109,6 +114,7 @@ impl<Q: Kind> Reads<Q> {
             callers: BTreeSet::new(),
             late: BTreeMap::new(),
             pace: Pace::new(interval, tuning::FULL_RATE),
+            ended: Vec::new(),
         }
     }
 
@@ -190,6 +196,9 @@ impl<Q: Kind> Reads<Q> {
         for (span, (wanted, leaves)) in open.spans.iter().enumerate() {
             if open.results.witnesses(leaves) < context.network.quorum() {
                 continue;
+            }
+            if let Some(Reader::Pool(read)) = open.readers.get(span).map(|it| it.reader) {
+                self.ended.push(read);
             }
             let same_query = (wanted.clone(), Ticket::MIN)..=(wanted.clone(), Ticket::MAX);
             for (_, ticket) in self.callers.extract_if(same_query, |_| true) {
@@ -316,7 +325,7 @@ impl<Q: Kind> OpenRead<Q> {
         let readers = self.readers.iter().enumerate();
         readers.filter_map(|(span, asked)| match asked.reader {
             Reader::Audit(audit) => Some((span, audit)),
-            Reader::Caller(_) => None,
+            Reader::Caller(_) | Reader::Pool(_) => None,
         })
     }
 

@@ -37,12 +37,10 @@ pub struct FailedRun {
     /// How many of its transfers are covered, and how many are not.
     pub covered: usize,
     pub uncovered: usize,
-    /// The leaves that a quorum of votes refused.
-    pub refused: Range<usize>,
-    /// Whether those votes also show that their voters have no lock on the rest of the run.
-    pub is_unlocked: bool,
-    /// Whether they show that their voters have accepted no run that began at `slot`, or later.
-    pub follows_a_gap: bool,
+    /// Whether a quorum of votes refused that.
+    pub is_refused: bool,
+    /// Until when batches went to any validator that has not refused it for lack of money, and may still vote on them.
+    pub unrefused_until: Option<Instant>,
     /// Whether a quorum replied.
     pub had_quorum: bool,
     pub verdict: Verdict,
@@ -73,7 +71,7 @@ pub struct Round {
     /// The time between batches when it left.
     pub interval: Duration,
     open: Vec<OpenRun>,
-    /// Runs that cannot be covered, and go back once the last votes have shown whether a quorum refuses them.
+    /// Runs that cannot be covered, and go back once the last votes have shown whether all refuse them.
     unexplained: Vec<OpenRun>,
     /// How many of the open runs are waiting.
     waiting: usize,
@@ -322,8 +320,8 @@ impl Round {
 
     /// Sends back the waiting runs that can no longer be covered, or `all` of them.
     ///
-    /// One liar's vote in favour leaves the first quorum short of a quorum of refusals. So a run whose sender `needs_reason`
-    /// is kept for [`Self::take_explained`], if later votes may make one.
+    /// A lack of money is reported only if all agree. So a run whose sender `needs_reason` is kept for
+    /// [`Self::take_explained`], while they still may.
     pub fn give_up(
         &mut self,
         context: &Context,
@@ -341,7 +339,7 @@ impl Round {
         self.waiting -= ended.len();
 
         let (kept, ended): (Vec<_>, Vec<_>) = ended.into_iter().partition(|run| {
-            self.may_be_explained(context, run, possible_votes)
+            self.may_be_explained(context, run)
                 && needs_reason(self.batch.batch.transfers()[run.first_leaf].lane())
         });
         self.unexplained.extend(kept);
@@ -353,35 +351,36 @@ impl Round {
         if self.unexplained.is_empty() {
             return Vec::new();
         }
-        let possible_votes = self.possible_votes(context);
         let (kept, ended): (Vec<_>, Vec<_>) = (std::mem::take(&mut self.unexplained).into_iter())
-            .partition(|run| self.may_be_explained(context, run, possible_votes));
+            .partition(|run| self.may_be_explained(context, run));
         self.unexplained = kept;
         ended.iter().map(|run| self.failure(context, run)).collect()
     }
 
-    /// Whether over `f` have refused `run`, and a quorum has not, or not for one reason, but soon may.
-    fn may_be_explained(&self, context: &Context, run: &OpenRun, possible_votes: usize) -> bool {
-        let (leaf, quorum) = (run.uncovered.start, context.network.quorum());
-        let may_reach_quorum =
-            |count| count < quorum && count + possible_votes >= quorum + self.tally.votes();
-        let refused = self.tally.refused(leaf);
-        refused > context.network.faults()
-            && (may_reach_quorum(refused) || may_reach_quorum(self.tally.refused_alike(leaf)))
-            && self.quorum_at.is_some_and(|at| context.now < at + PROMPT)
+    /// Whether more votes may soon show that a quorum refuses `run`, or that all do for lack of money.
+    fn may_be_explained(&self, context: &Context, run: &OpenRun) -> bool {
+        let (leaf, network) = (run.uncovered.start, &context.network);
+        self.quorum_at.is_some_and(|at| context.now < at + PROMPT)
+            && (self.awaited.iter()).any(|it| context.peers.is_up(it.validator))
+            && ((network.faults() + 1..network.quorum()).contains(&self.tally.refused(leaf))
+                || self.tally.unfunded(leaf).count() == self.tally.votes())
     }
 
     fn failure(&self, context: &Context, run: &OpenRun) -> FailedRun {
         let leaf = run.uncovered.start;
         let signed = self.batch.get(leaf);
+        let mut unfunded = Vec::from_iter(self.tally.unfunded(leaf));
+        unfunded.sort_unstable();
+        let others =
+            (context.network.validators()).filter(|it| unfunded.binary_search(it).is_err());
+        let reached = others.filter_map(|it| context.peers.reached_until(it, context.now));
         FailedRun {
             slot: signed.transfer.slot(),
             leaf,
             covered: leaf - run.first_leaf,
             uncovered: run.uncovered.len(),
-            refused: self.tally.refused_outright(run.uncovered.clone()),
-            is_unlocked: self.tally.is_unlocked(leaf),
-            follows_a_gap: self.tally.follows_a_gap(leaf),
+            is_refused: self.tally.refused(leaf) >= context.network.quorum(),
+            unrefused_until: reached.max(),
             had_quorum: self.quorum_at.is_some(),
             verdict: Verdict::new(&context.network, &self.tally, leaf, signed),
         }

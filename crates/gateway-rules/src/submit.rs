@@ -14,6 +14,7 @@ use super::{
     flow::Flow,
     lookups::{Asker, EndedLookup, Lookups},
     pool::{BatchLimits, Pool, Pooled, Runs, Submitter, Unpooled},
+    reads::{Reader, Reads, Wanted},
     recent::Recent,
     relay,
     round::{FailedRun, Round},
@@ -26,8 +27,8 @@ use super::{
     },
 };
 use lantern_protocol::{
-    Bundle, Equivocation, Inclusion, InclusionBuilder, Receipt, SignedBatch, SignedTransfer, Slot,
-    Transfer, ValidatorId,
+    Bundle, Equivocation, Inclusion, InclusionBuilder, Nonce, Query, Receipt, SignedBatch,
+    SignedTransfer, Slot, Transfer, ValidatorId,
     api::{Code, QueueCause},
     wire::Reply,
 };
@@ -222,8 +223,18 @@ impl Submit {
         Some(self.flow.next_batch(context))
     }
 
-    pub fn tick(&mut self, context: &mut Context) {
+    pub fn tick(&mut self, context: &mut Context, reads: &mut Reads) {
         self.follow_rounds(context);
+        for (client, read) in self.pool.to_read.drain(..) {
+            let nonce =
+                Nonce::knowing_lanes(*context.draw().0.first_chunk().expect("it is longer"));
+            let account = read.account;
+            let wanted = Wanted::One(Query { nonce, account });
+            reads.ask(context, client, wanted, Reader::Pool(read));
+        }
+        for read in reads.ended.drain(..) {
+            self.pool.end_read(context, read);
+        }
         self.recent.tick(context);
         for found in self.lookups.tick(context, self.flow.round_trip(), |slot| {
             self.pool.holds_any_through(slot)
@@ -266,7 +277,7 @@ impl Submit {
             Unpooled::Crowded => {
                 return context.unconfirm(by.ticket, slot, &self.crowded_out(slot));
             }
-            Unpooled::Replayed => Code::Pending.into(),
+            Unpooled::NotNow => Code::Pending.into(),
             Unpooled::Conflicting(first) => {
                 let proof = Equivocation {
                     first: *first,
@@ -486,18 +497,17 @@ impl Submit {
     fn send_back(&mut self, context: &mut Context, round: &Round, runs: Vec<FailedRun>) {
         let builder = LazyCell::new(|| InclusionBuilder::new(&round.batch.batch));
         for failed in runs {
-            (self.pool).count_refusals(round.id, round.batch.batch.transfers(), &failed);
             let stalled_for = self.pool.run_failed(context, round.id, &failed);
             let FailedRun {
                 slot,
                 leaf,
-                refused,
+                is_refused,
                 verdict,
                 ..
             } = failed;
 
             // The slot may go to another transfer, so these votes could later prove a double vote.
-            let is_outvoted = refused.contains(&leaf) && !verdict.behind.is_empty();
+            let is_outvoted = is_refused && !verdict.behind.is_empty();
             if verdict.failure.proof.is_some() || !verdict.settled.is_empty() || is_outvoted {
                 let votes = Receipt {
                     inclusion: builder.inclusion(leaf),

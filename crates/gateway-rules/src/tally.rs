@@ -63,38 +63,12 @@ impl Tally {
         self.refused[leaf].into()
     }
 
-    /// Those of one run's `leaves` that a quorum of votes refuse. The rest may be liars', whatever they say.
-    pub fn refused_outright(&self, leaves: Range<usize>) -> Range<usize> {
-        let is_refused = |leaf: &usize| self.refused(*leaf) >= self.quorum;
-        leaves.clone().find(is_refused).unwrap_or(leaves.end)..leaves.end
-    }
-
-    /// Whether a quorum's votes stop at `leaf` for lack of money, or of the recipient's account. Those are never
-    /// taken back, so a validator that had once accepted the transfer would not say that.
-    pub fn is_unlocked(&self, leaf: usize) -> bool {
-        self.lacks(leaf) >= self.quorum
-    }
-
-    fn lacks(&self, leaf: usize) -> usize {
-        let lacks = |(_, why): &(_, &VoteRefusal)| {
-            matches!(why, VoteRefusal::Unfunded { .. } | VoteRefusal::Unopened)
+    /// Whose votes stop at `leaf` for lack of money, or of the recipient's account. One that had locked it would not say that.
+    pub fn unfunded(&self, leaf: usize) -> impl Iterator<Item = ValidatorId> {
+        let lacks = |(voter, why): (_, &VoteRefusal)| {
+            matches!(why, VoteRefusal::Unfunded { .. } | VoteRefusal::Unopened).then_some(voter)
         };
-        self.refusals(leaf).filter(lacks).count()
-    }
-
-    /// Whether a quorum's votes refuse the run that begins at `leaf`, since its predecessor has not settled.
-    pub fn follows_a_gap(&self, leaf: usize) -> bool {
-        self.gaps(leaf) >= self.quorum
-    }
-
-    /// The most votes that count towards either [`Self::is_unlocked`] or [`Self::follows_a_gap`].
-    pub fn refused_alike(&self, leaf: usize) -> usize {
-        self.lacks(leaf).max(self.gaps(leaf))
-    }
-
-    fn gaps(&self, leaf: usize) -> usize {
-        let is_gap = |(_, why): &(_, &VoteRefusal)| matches!(why, VoteRefusal::Gap { .. });
-        self.refusals(leaf).filter(is_gap).count()
+        self.refusals(leaf).filter_map(lacks)
     }
 
     pub fn is_covered(&self, leaf: usize) -> bool {

@@ -86,10 +86,9 @@ impl Verdict {
             Code::Pending
         });
         let failure = Failure {
-            code,
             proof: proof.filter(|_| code == Code::Conflict),
             blocked: blocked.filter(|_| matches!(code, Code::Conflict | Code::Pending)),
-            has_heard_all: None,
+            ..code.into()
         };
 
         Self {

@@ -18,18 +18,20 @@ pub fn problem(code: Code, detail: impl Display) -> Problem {
         Code::MissingPredecessor => (
             202,
             "Pending: an earlier transfer has not settled",
-            "Send the sender's earlier transfers, or deliver their receipts. Then send this one again.",
+            "This is not final: it may be paid once they settle. Send the sender's earlier transfers, or \
+             deliver their receipts. Then send this one again.",
         ),
         Code::InsufficientFunds => (
             202,
             "Pending: the balance does not cover it",
-            "Add money to the account, then send the same transfer again. It stays valid, so never sign \
-             another for this sequence.",
+            "This is not final: once the money comes, anyone who has the transfer can have it paid. Add money \
+             and send it again, or call it off. Never sign another payment for this sequence.",
         ),
         Code::RecipientUnopened => (
             202,
             "Pending: the recipient's account is not open",
-            "Have someone pay the recipient at least the reserve, then send the same transfer again.",
+            "This is not final: once the account opens, anyone who has the transfer can have it paid. Have \
+             someone pay the recipient at least the reserve, then send the same transfer again.",
         ),
         Code::Conflict => (
             409,
@@ -110,9 +112,10 @@ pub fn explain(failure: Failure) -> Problem {
         code,
         proof,
         blocked,
+        reason,
         ..
     } = failure;
-    let detail = match code {
+    let detail = match reason.unwrap_or(code) {
         Code::Pending => "no quorum has voted for the transfer yet, and one still may",
         Code::MissingPredecessor => "validators have not settled the sequence before this one",
         Code::InsufficientFunds => "validators hold less for the sender than this transfer needs",
@@ -131,6 +134,10 @@ pub fn explain(failure: Failure) -> Problem {
         Code::Unavailable => {
             "the gateway did not hear from a quorum; a transfer may still be confirmed"
         }
+    };
+    let detail = match reason {
+        Some(_) => format!("{detail}, but it may still be paid, even if nobody sends it again"),
+        None => detail.into(),
     };
     Problem {
         proof,

@@ -19,7 +19,7 @@ mod route;
 mod row;
 mod thaw;
 
-pub use call_off::{CALL_OFF, CallOff, Sending, Till, calls_off};
+pub use call_off::{CALL_OFF, CallOff, Sending, Till, call_off_of, calls_off};
 pub use closed::{Closed, Hold, REFUND, Standing};
 pub use gateways::gateway_rank;
 pub use health::COPY_AFTER;

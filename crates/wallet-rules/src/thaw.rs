@@ -3,7 +3,7 @@
 //! An opening costs a reserve, and holds the heaviest rival of each open slot. So a wallet first tries to finish, and
 //! opens only on evidence that it cannot: its own signatures, and a validator's word that the slot is undecided.
 
-use crate::{Known, Row, Rules};
+use crate::{Known, Row, Rules, call_off::instead_of};
 use lantern_protocol::{BASE_DEPTH, CannotOpen, Transfer, decimal};
 use serde::Serialize;
 
@@ -63,10 +63,10 @@ impl Rules {
         let mut slots = (row.next..).take(claims.len());
         if slots.any(|sequence| known.at(sequence).len() > 1) {
             // A gateway that holds another device's transfer has passed on only that one, so ours gives way.
-            let other = claims[0].iter().find(|it| Some(**it) != wish.own);
+            let other = instead_of(wish.own, claims[0]);
             return match wish.has_waited && row.undecided {
                 true => self.open(row, known, wish),
-                false => Step::Finish(*other.unwrap_or(&claims[0][0])),
+                false => Step::Finish(other.unwrap_or(claims[0][0])),
             };
         }
 

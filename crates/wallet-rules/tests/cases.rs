@@ -73,6 +73,7 @@ fn contests() -> Vec<Value> {
     let own = |own| Wish { own: Some(own), ..fresh };
     let lost = Wish { wants_lane: true, ..fresh };
     let rivals = [pay(3, 10), pay(3, 30)];
+    let call_off = to_self(3, 1, CALL_OFF);
     let twins = [pay(3, 10), Transfer { reference: Reference([1; 16]), ..pay(3, 10) }];
     vec![
         step("nothing is known", top, &[], waited, Pay),
@@ -81,6 +82,8 @@ fn contests() -> Vec<Value> {
         step("a contest past a gap waits its turn", top, &[pay(4, 10), pay(4, 30)], waited, Pay),
         step("a bystander finishes the lighter rival", top, &rivals, fresh, Finish(rivals[0])),
         step("a device finishes the other's rival", top, &rivals, own(rivals[0]), Finish(rivals[1])),
+        step("a call-off goes before any payment", top, &[call_off, to_self(3, 1, Reference::default())], fresh, Finish(call_off)),
+        step("even for a device that has queued it", top, &[call_off, pay(3, 10)], own(call_off), Finish(call_off)),
         step("bytes break a tie", top, &twins, fresh, Finish(twins[0])),
         step("an unfunded rival is not finished", top, &[pay(3, 10), pay(3, 896)], own(pay(3, 10)), Finish(pay(3, 10))),
         step("the slot before a contest goes first", top, &[pay(3, 7), pay(4, 10), pay(4, 30)], fresh, Finish(pay(3, 7))),
@@ -221,29 +224,26 @@ fn tills() -> Vec<Value> {
     cases.map(case).into()
 }
 
+#[rustfmt::skip]
 fn call_offs(consents: bool) -> Vec<Value> {
-    let transfer = pay(3, 30);
-    let case = |(next, is_shown, has_waited, step)| {
+    use CallOff::*;
+    let (transfer, other, call_off) = (pay(3, 30), pay(3, 40), to_self(3, 1, CALL_OFF));
+    let case = |name: &str, next, known: &[Transfer], waits, step| {
         let row = row(next, 100, 1000);
-        assert_eq!(
-            rules().call_off(&transfer, &row, is_shown, has_waited, consents),
-            step
-        );
-        json!({ "transfer": transfer, "row": row, "is_shown": is_shown, "has_waited": has_waited, "step": step })
+        let all = Known::from_iter(known.iter().copied());
+        assert_eq!(rules().call_off(&transfer, &row, &all, waits, consents), step, "{name}");
+        json!({ "name": name, "transfer": transfer, "row": row, "known": known, "waits": waits, "step": step })
     };
-    let or_ask = |step| if consents { step } else { CallOff::Ask };
-    let cases = [
-        (4, true, true, CallOff::Settled),
-        (3, true, true, CallOff::Finish),
-        (3, false, false, or_ask(CallOff::Wait)),
-        (
-            3,
-            false,
-            true,
-            or_ask(CallOff::Fill(to_self(3, 1, CALL_OFF))),
-        ),
-    ];
-    cases.map(case).into()
+    let or_ask = |step| if consents { step } else { Ask };
+    vec![
+        case("its slot has settled", 4, &[transfer], 1, Settled),
+        case("it may be on its way", 3, &[], 0, or_ask(Wait)),
+        case("it has had its time", 3, &[], 1, or_ask(Fill(call_off))),
+        case("one that is shown gets more time, and is not sent", 3, &[transfer], 1, or_ask(Wait)),
+        case("a gateway cannot keep its slot by showing it", 3, &[transfer], 2, or_ask(Fill(call_off))),
+        case("another device's transfer takes the slot", 3, &[transfer, other], 0, Finish(other)),
+        case("a call-off is sent again", 3, &[transfer, other, call_off], 0, Finish(call_off)),
+    ]
 }
 
 #[rustfmt::skip]

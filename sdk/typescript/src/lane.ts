@@ -48,3 +48,13 @@ export function upkeepOf(transfer: Transfer): "opening" | "refund" | "call-off" 
   if (reference === REFUND) return "refund";
   return reference === CALL_OFF ? "call-off" : undefined;
 }
+
+/** Whether `transfer` is one with which a wallet takes a slot from its own payment. */
+export function callsOff(transfer: Transfer): boolean {
+  return ["call-off", "refund"].includes(upkeepOf(transfer) ?? "");
+}
+
+/** The transfer that calls `payment` off. Every device signs the same bytes for one. */
+export function callOffOf({ sender, sequence }: Transfer): Transfer {
+  return { sender, sequence, recipient: sender, amount: "1", reference: CALL_OFF };
+}

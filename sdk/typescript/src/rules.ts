@@ -8,7 +8,8 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Address } from "./address.ts";
 import {
   baseOf,
-  CALL_OFF,
+  callOffOf,
+  callsOff,
   firstOf,
   HIGHEST_LANE,
   laneOf,
@@ -97,10 +98,15 @@ export interface Hold {
 }
 
 /**
- * What to do next about a payment that is never to be sent. At `finish` it is too late, since the network holds it. At `ask`
- * nothing is signed until its owner consents.
+ * What to do next about a payment that is never to be sent. `finish` is for its call-off, or another device's transfer. At
+ * `ask` nothing is signed until its owner consents.
  */
-export type CallOff = { kind: "settled" | "finish" | "ask" | "wait" } | { kind: "fill"; transfer: Transfer };
+export type CallOff = { kind: "settled" | "ask" | "wait" } | { kind: "finish" | "fill"; transfer: Transfer };
+
+/** Which of one slot's `rivals` to send in place of one's `own`. A call-off is its owner's last word, so that comes first. */
+function insteadOf(own: Transfer | undefined, rivals: Transfer[]): Transfer | undefined {
+  return rivals.find(callsOff) ?? rivals.find((it) => !own || !isSame(it, own));
+}
 
 /** When a payment at a till may be sent, in seconds since the Unix epoch. Its payer may have paid cash since. */
 export interface Till {
@@ -170,8 +176,7 @@ export class Rules {
     if (claims.some((_, at) => known.at(row.next + at).length > 1)) {
       if (wish.hasWaited && row.undecided) return this.#open(row, known, wish);
       // A gateway that holds another device's transfer has passed on only that one, so ours gives way.
-      const other = claims[0]!.find((it) => !wish.own || !isSame(it, wish.own));
-      return { kind: "finish", transfer: other ?? claims[0]![0]! };
+      return { kind: "finish", transfer: insteadOf(wish.own, claims[0]!) ?? claims[0]![0]! };
     }
     return wish.wantsLane ? this.#open(row, known, wish) : { kind: "pay" };
   }
@@ -229,20 +234,16 @@ export class Rules {
 
   /**
    * A signature cannot be taken back, so a wallet fills the slot with a payment to itself. That is a rival on purpose, so
-   * it is signed late, and only if nobody shows the first. A gateway that is given both could split the votes, so its
-   * owner must have cancelled it, and so `consents`.
+   * it is signed late, and only if its owner has cancelled, and so `consents`. The payment is never sent, whoever shows it:
+   * a gateway can show whatever it was once given, and a validator that has locked it needs only time to finish it.
    */
-  callOff(
-    { sequence }: Transfer,
-    row: Row,
-    isShown: boolean,
-    hasWaited: boolean,
-    consents: boolean,
-  ): CallOff {
-    if (row.next > sequence) return { kind: "settled" };
-    if (isShown) return { kind: "finish" };
+  callOff(transfer: Transfer, row: Row, known: Known, waits: number, consents: boolean): CallOff {
+    if (row.next > transfer.sequence) return { kind: "settled" };
+    const rivals = this.claims(row, known)[transfer.sequence - row.next] ?? [];
+    const other = insteadOf(transfer, rivals);
+    if (other) return { kind: "finish", transfer: other };
     if (!consents) return { kind: "ask" };
-    return hasWaited ? { kind: "fill", transfer: this.#toSelf(sequence, 1n, CALL_OFF) } : { kind: "wait" };
+    return waits > rivals.length ? { kind: "fill", transfer: callOffOf(transfer) } : { kind: "wait" };
   }
 
   /** The known openings above `row` that leave the new row its reserve, and the unit that they pay. */

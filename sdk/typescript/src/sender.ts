@@ -6,7 +6,7 @@
 import type { Client } from "./client.ts";
 import { hasCode, LanternError } from "./errors.ts";
 import type { Key } from "./key.ts";
-import { laneOf } from "./lane.ts";
+import { callOffOf, laneOf } from "./lane.ts";
 import { ANY_CALL, type Claim, type Outbox } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
@@ -46,6 +46,7 @@ export class Sender {
   readonly #view: View;
   /** What it last sent, and since when, so that several short calls add up to a wait. */
   #tried?: { transfer: Transfer; since: number };
+  readonly #maySend = async (rival: Transfer) => !(await this.#view.isBarred(rival));
 
   constructor(key: Key | OutsideSigner, rules: Rules, outbox: Outbox, view: View) {
     this.#key = new Signing(key);
@@ -74,13 +75,14 @@ export class Sender {
         continue;
       }
 
-      // What the network already holds goes first, whoever signed it.
+      // What the network has shown goes first, whoever signed it, unless it has been given up.
       const shown = step.kind === "finish" ? step.transfer : this.#rules.claims(balance, known)[0]?.[0];
       const kept = await this.#outbox.receipt(shown?.sequence ?? balance.next);
       const isAsked = goal.asking && balance.next === (goal.through ?? balance.next);
       // A read does not wait for a contested slot, so it counts that receipt only once validators have been given it.
       if (kept) await client.deliver(kept);
-      else if (shown) await this.#send(client, shown, goal);
+      else if (shown && !(await this.#view.isBarred(shown)))
+        await this.#until(client, shown, (client) => this.#send(client, shown, goal));
       else if (!claim) return { balance };
       else if (await this.#view.isGivenUp(claim)) {
         if (await this.#callOff(client, claim.transfer)) continue;
@@ -117,7 +119,7 @@ export class Sender {
         throw new LanternError("contested", { message: HELD });
 
       const receipt = await (sent.state === "unproved"
-        ? client.submit(await this.#key.sign(client, transfer))
+        ? client.decide(await this.#key.sign(client, transfer))
         : this.#attempt(client, transfer, hasRead, mustRead, asking));
       if (!receipt) continue;
       // The money has moved, so a full disk must not look like a failure. The claim is stored, and a repeat asks again.
@@ -142,18 +144,29 @@ export class Sender {
         continue;
       }
 
-      const transfer = step.kind === "refund" ? await this.#outbox.undertake(step.transfer) : step.transfer;
+      const transfer =
+        step.kind === "refund"
+          ? await this.#outbox.undertake(step.transfer)
+          : await this.#unlessGivenUp(step.transfer);
+      if (!transfer) continue;
       // Payments must not wait long for this, and the next call tries again.
       const brief = client.timed(Math.min(PATIENCE_MS, client.leftMs / 3));
       const settle = async () => {
         const signed = await this.#key.sign(brief, transfer);
-        const receipt = await brief.submit(signed, (shown) => this.#view.learn(shown));
+        const receipt = await brief.decide(signed, (shown) => this.#view.learn(shown), this.#maySend);
         await this.#keep(receipt);
         await brief.deliver(receipt);
       };
       if (await succeeds(settle())) return true;
     }
     return false;
+  }
+
+  /** What may be sent in a closed lane for `transfer`. If that was given up, it is its call-off, once its owner consents. */
+  async #unlessGivenUp(transfer: Transfer): Promise<Transfer | undefined> {
+    if (!(await this.#view.isBarred(transfer))) return transfer;
+    const consents = await this.#outbox.isWithdrawn(transfer.sequence);
+    return consents ? this.#outbox.undertake(callOffOf(transfer)) : undefined;
   }
 
   /** Sends an asked-for payment, and whatever must settle before it. With no receipt, its state has changed. */
@@ -234,9 +247,18 @@ export class Sender {
     await this.#key.sign(client, claim.transfer);
     // A signer may wait long for its owner.
     if (!(await this.isWanted(client, claim, asking))) return undefined;
+    return this.#until(untilExpiry(client, claim), claim.transfer, send, (it) => this.isWanted(it, claim));
+  }
 
+  /** Runs `send`, until `transfer` is given up, or is no longer wanted by whoever `isWanted` asks. */
+  async #until<T>(
+    client: Client,
+    transfer: Transfer,
+    send: (client: Client) => Promise<T>,
+    isWanted: (client: Client) => Promise<boolean> = async () => true,
+  ): Promise<T | undefined> {
     const stop = new AbortController();
-    const sending = untilExpiry(client, claim).timed(Infinity, stop.signal);
+    const sending = client.timed(Infinity, stop.signal);
     const keepAsking = async (everyMs: number, goesOn: () => Promise<boolean>) => {
       for (await sending.rest(everyMs); sending.leftMs > 0; await sending.rest(everyMs))
         // A bad connection hides the shop too, and is what the retries are for.
@@ -244,8 +266,8 @@ export class Sender {
     };
     // The payer's word must not wait for the shop's.
     const watching = Promise.all([
-      keepAsking(PATIENCE_MS / 8, async () => !(await this.#outbox.isWithdrawn(claim.transfer.sequence))),
-      keepAsking(PATIENCE_MS, () => this.isWanted(sending, claim)),
+      keepAsking(PATIENCE_MS / 8, () => this.#maySend(transfer)),
+      keepAsking(PATIENCE_MS, () => isWanted(sending)),
     ]);
     try {
       return await send(sending);
@@ -309,7 +331,7 @@ export class Sender {
       stop.abort();
     };
     const watching = client.network.canThaw ? this.#watch(pushing, transfer, goal, since) : undefined;
-    const sending = pushing.submit(signed, onShown).catch(async (cause) => {
+    const sending = pushing.decide(signed, onShown, this.#maySend).catch(async (cause) => {
       if (!hasCode(cause, "pending", "contested")) throw cause;
       // Every gateway may refuse it long before the rules have had their wait.
       if (await watching) return undefined;
@@ -397,17 +419,17 @@ export class Sender {
       throw refuse("Too many tries to thaw it have failed. Be paid at a new address.");
   }
 
-  /** Makes a call-off known, unless the network turns out to hold `transfer`. Says false if that needs its owner's consent. */
+  /** Makes a call-off known, unless something else takes the slot of `transfer`. Says false if that needs its owner's consent. */
   async #callOff(client: Client, transfer: Transfer): Promise<boolean> {
     try {
-      for (let hasWaited = false; ; hasWaited = true) {
+      for (let waits = 0; ; waits++) {
+        const isShown = (await this.#outbox.known()).has(transfer);
         const [row] = await Promise.all([
           client.balance(transfer.sender),
-          this.#view.look(client, transfer.sequence),
+          isShown || this.#view.look(client, transfer.sequence),
         ]);
-        const isShown = this.#rules.claims(row, await this.#outbox.known()).length > 0;
         const consents = await this.#outbox.isWithdrawn(transfer.sequence);
-        const step = this.#rules.callOff(transfer, row, isShown, hasWaited, consents);
+        const step = this.#rules.callOff(transfer, row, await this.#outbox.known(), waits, consents);
         if (step.kind === "fill") await this.#outbox.undertake(step.transfer);
         if (step.kind !== "wait") return step.kind !== "ask";
         await client.rest(PATIENCE_MS);

@@ -18,7 +18,7 @@ const RECALL = 20;
  * Why a pending payment is not being sent:
  * - `held`: its key signed a rival, and the account has gone on without the money. It may still be paid, or never.
  * - `unasked`: it waits for its payer to send it again, or cancel it. If it is `unwanted`, it can only be cancelled.
- * - `cancelling`: its payer has cancelled it. It is still paid if the network already holds it.
+ * - `cancelling`: its payer has cancelled it. It is not sent again, but a validator that has locked it may still have it paid.
  */
 export type Pause = "held" | "unasked" | "cancelling";
 
@@ -151,11 +151,8 @@ export class View {
         (laneOf(sequence) === laneOf(this.next ?? 0) && sequence < (this.next ?? 0))
       )
         return { state: "unproved", transfer };
-      return {
-        state: "pending",
-        transfer,
-        ...(claim && !known.has(transfer) && (await this.waiting(claim))),
-      };
+      const isPaused = claim && (!known.has(transfer) || (await this.isGivenUp(claim)));
+      return { state: "pending", transfer, ...(isPaused && (await this.waiting(claim))) };
     };
     return Promise.all(
       transfers.map(async (transfer) => {
@@ -166,7 +163,7 @@ export class View {
     );
   }
 
-  /** Why `claim` may not simply be sent, if the network does not hold it. */
+  /** Why `claim` may not simply be sent. */
   async waiting(claim: Claim): Promise<Waiting> {
     const { sequence } = claim.transfer;
     if (await this.#outbox.isWithdrawn(sequence)) return { pause: "cancelling" };
@@ -182,6 +179,12 @@ export class View {
   async isGivenUp(claim: Claim): Promise<boolean> {
     const { pause, unwanted } = await this.waiting(claim);
     return pause === "cancelling" || unwanted !== undefined;
+  }
+
+  /** Whether `transfer` is a claim that has been given up. */
+  async isBarred(transfer: Transfer): Promise<boolean> {
+    const claim = await this.#outbox.claimAt(transfer.sequence);
+    return claim !== undefined && isSame(claim.transfer, transfer) && this.isGivenUp(claim);
   }
 
   /** Whether every lane has been read since the slot `sequence` ended. Until then, anything may have followed it. */

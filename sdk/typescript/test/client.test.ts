@@ -61,6 +61,14 @@ test("an old read cannot be replayed", async (t) => {
   assert.equal((await client.balance(alice.address)).next, 1);
 });
 
+test("a transfer whose slot another has taken is beaten, and gets no receipt (Z3205)", async (t) => {
+  const ledger = new Ledger();
+  const client = new Client(network, [await gateway(t, ledger)], PATIENT);
+  const winner = await client.submit(signed(0, bob.address));
+  await assert.rejects(client.submit(signed(0)), { code: "beaten" });
+  assert.deepEqual(await client.decide(signed(0)), winner);
+});
+
 test("a slot is called contested only with the proof", async (t) => {
   const { first } = vectors.equivocation;
   for (const [proof, code] of [

@@ -97,6 +97,28 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
     });
   }
 
+  for (const how of ["as a lock", "in a conflict"])
+    test(`is not sent by cancel, though a gateway shows it ${how} (Z3002, Z3401)`, async (t) => {
+      const { ledger, store, lose, received } = await scene(t);
+      await lose();
+      const first = signTransfer(network, alice, transfer);
+      const honest = await gateway(t, ledger, (answer, path) =>
+        how === "as a lock" && path.endsWith(alice.address) ? { pending: [first] } : answer,
+      );
+      let hasRefused = how === "as a lock";
+      const url = await serve(t, async (request, response) => {
+        const body = await text(request);
+        if (hasRefused || request.url !== "/v1/transfers")
+          return forward(honest + request.url, body, response);
+        hasRefused = true;
+        const proof = { first, second: JSON.parse(body) };
+        return response.writeHead(409).end(JSON.stringify({ code: "conflict", proof, retry: true }));
+      });
+      const wallet = new Wallet(new Client(network, [url], { timeoutMs: 120_000 }), alice, store);
+      assert.equal((await wallet.cancel(transfer)).state, "cancelled");
+      assert.deepEqual([received(), ledger.seen.size], [0, 1]);
+    });
+
   test("is paid if it arrived after all, whatever its shop says", async (t) => {
     for (const invoice of [{ state: "paid", due: "0" }, "nonsense"]) {
       const { world, link, open, lose, elsewhere } = await scene(t);

@@ -60,10 +60,11 @@ each("tills", ({ till, now, sending: expected }) => {
 });
 
 for (const group of ["call_offs", "unconsented_call_offs"])
-  each(group, ({ transfer, row, is_shown, has_waited, step }) => {
+  each(group, ({ name, transfer, row, known, waits, step }) => {
     assert.deepEqual(
-      recorded(rules.callOff(transfer, row, is_shown, has_waited, group === "call_offs")),
+      recorded(rules.callOff(transfer, row, new Known(known), waits, group === "call_offs")),
       step,
+      name,
     );
   });
 

@@ -6,7 +6,7 @@ import { describe, test, type TestContext } from "node:test";
 import { Client, formatLink, parseLink, signLink, signTransfer, Wallet } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
 import { Outbox } from "../src/outbox.ts";
-import { gateway, inOrderFor, Ledger } from "./support/fake.ts";
+import { certify, gateway, inOrderFor, Ledger } from "./support/fake.ts";
 import { forward, scratch, serve, shop } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
 import { alice, carol, key, network } from "./support/vectors.ts";
@@ -104,15 +104,23 @@ describe("a payment that timed out at a till", { concurrency: true }, () => {
     assert.equal(received(ledger), "450");
   });
 
-  test("is finished, and not contested, if the network already holds it", async (t) => {
+  test("is left to a validator that holds it, and is neither sent nor contested", async (t) => {
     const { ledger, open } = await timedOut(t);
     const wallet = open();
     await wallet.refresh();
     ledger.stalled = true;
     ledger.submit(signTransfer(network, alice, transfer));
     ledger.stalled = false;
+    const submit = t.mock.method(ledger, "submit");
+    const read = ledger.read.bind(ledger);
+    // The validator finishes it only as the wallet makes its third read.
+    t.mock.method(ledger, "read").mock.mockImplementationOnce((query: Parameters<typeof read>[0]) => {
+      ledger.deliver(certify(transfer));
+      return read(query);
+    }, 2);
     assert.equal((await wallet.cancel(transfer)).state, "confirmed");
     assert.deepEqual([amounts(ledger), ledger.equivocations], [[450], 0]);
+    assert.equal(submit.mock.callCount(), 0);
   });
 
   test("cannot be swapped for another by whoever names it", async (t) => {

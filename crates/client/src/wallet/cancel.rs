@@ -7,10 +7,11 @@ use super::{
     Fate, Payment, Sent, Wallet,
     outbox::Transaction,
     pending::{held, unfinished},
+    till::now,
 };
-use crate::{Error, client::OnContest};
+use crate::{Error, Hint, client::OnContest};
 use lantern_protocol::{Receipt, Reference, SignedTransfer, Transfer, Verified};
-use lantern_wallet_rules::{CallOff, PATIENCE, Till, Wish};
+use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish, call_off_of};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -27,8 +28,8 @@ pub enum Cancellation {
 }
 
 impl Wallet {
-    /// Calls off the payment with this `sequence`. This folder never sends it again, even if this fails, unless the
-    /// network shows that it holds it. Once it is cancelled, its key is free.
+    /// Calls off the payment with this `sequence`. This folder never sends it again, even if this fails. But a validator
+    /// that has locked it may still have it paid. Once it is cancelled, its key is free.
     ///
     /// It makes no other payment, so it is [pending](Error::Pending) until each earlier one is finished or cancelled.
     pub async fn cancel(&self, sequence: u64) -> Result<Cancellation, Error> {
@@ -57,12 +58,20 @@ impl Wallet {
             ))
         });
         let (key, undecided) = marked.await?;
-        wallet.check_lane().await?;
+        let undecided_yet = |error| match error {
+            Error::Pending(hint) if hint.gateway != Hint::WALLET => held(format!(
+                "{} is not cancelled yet. It is no longer being sent, but a validator that has locked it may \
+                 still have it paid. Cancel it again later; {hint}",
+                self.describe(&transfer)
+            )),
+            error => error,
+        };
+        wallet.check_lane().await.map_err(undecided_yet)?;
         wallet.check_none_before(transfer.sequence).await?;
         let unpaid = match wallet.confirm(transfer).await {
             Err(Error::Beaten(winner)) => Ok(Cancellation::Cancelled(*winner)),
             Err(void @ Error::Void(_)) => Err(void),
-            outcome => return outcome.map(Cancellation::Paid),
+            outcome => return outcome.map(Cancellation::Paid).map_err(undecided_yet),
         };
         if key.is_none() && transfer.reference == Reference::default() {
             return unpaid;
@@ -136,47 +145,71 @@ impl Wallet {
     /// Follows the rules until `transfer`, which may not be sent, is no longer pending.
     pub(super) async fn call_off(&self, transfer: Transfer) -> Result<(), Error> {
         let (wallet, rules) = (self.timed(1), self.client.rules(self.address()));
-        let mut has_waited = false;
+        let (mut waits, mut is_shown) = (0, false);
         while self.fate(transfer.sequence).await? == Some(Fate::Pending) {
-            wallet.look().await?;
+            if !is_shown {
+                wallet.look().await?;
+            }
             let top = wallet.clear_way(Wish::default()).await?;
             let signer = self.signer();
             let step = self.transact(move |books| {
-                let fate = books.by_sequence(transfer.sequence)?.map(|sent| sent.fate);
-                if fate != Some(Fate::Pending) {
+                let Some((_, till)) = books.pending_till(transfer.sequence)? else {
                     return Ok(None);
-                }
-                // A filler would also be the rival of what another device has in this slot.
+                };
                 let known = books.all_known()?;
-                let mut claims = rules.claims(&top, &known).concat().into_iter();
-                let shown = claims.find(|it| it.sequence == transfer.sequence);
-                let consents = books
-                    .till(transfer.sequence)?
-                    .is_some_and(|it| it.is_cancelled());
-                match rules.call_off(&transfer, &top, shown.is_some(), has_waited, consents) {
+                match rules.call_off(&transfer, &top, &known, waits, till.is_cancelled()) {
                     CallOff::Fill(filler) if !signer.sign(&books, filler)? => {
                         Err(held("it needs its passphrase to call a payment off".into()))
                     }
-                    step => Ok(Some((step, shown.unwrap_or(transfer)))),
+                    step => Ok(Some((
+                        step,
+                        known.at(transfer.sequence).contains(&transfer),
+                    ))),
                 }
             });
-            match step.await? {
-                None => {}
-                Some((CallOff::Settled, _)) => wallet.close_slot(transfer.sequence).await?,
-                Some((CallOff::Ask, _)) => {
+            let Some((step, shown)) = step.await? else {
+                break;
+            };
+            is_shown = shown;
+            match step {
+                CallOff::Settled => wallet.close_slot(transfer.sequence).await?,
+                CallOff::Ask => {
                     return Err(held(format!(
                         "{} is no longer being sent, since its link has expired or its invoice is closed. It can \
                          still go through until you call it off with `lantern cancel`",
                         self.describe(&transfer)
                     )));
                 }
-                Some((CallOff::Wait, _)) => sleep(PATIENCE.min(wallet.client.time_left())).await,
-                Some((CallOff::Finish, next) | (CallOff::Fill(next), _)) => {
+                CallOff::Wait => {
+                    sleep(PATIENCE.min(wallet.client.time_left())).await;
+                    waits += 1;
+                }
+                CallOff::Finish(next) | CallOff::Fill(next) => {
                     wallet.press(next, PATIENCE, OnContest::Stop).await?;
                 }
             }
-            has_waited = true;
         }
         Ok(())
+    }
+
+    /// What may be sent when the rules say to finish `transfer`. If that is a payment which was given up, it is its call-off,
+    /// or nothing while the owner has not consented.
+    pub(super) async fn unless_given_up(
+        &self,
+        transfer: Transfer,
+    ) -> Result<Option<Transfer>, Error> {
+        let signer = self.signer();
+        self.transact(move |books| {
+            let own = books.by_sequence(transfer.sequence)?;
+            let is_own = own.is_some_and(|sent| sent.signed.transfer == transfer);
+            match books.till(transfer.sequence)?.filter(|_| is_own) {
+                Some(till) if till.sending(now()) == Sending::CallOff => {
+                    let call_off = call_off_of(&transfer);
+                    Ok((till.is_cancelled() && signer.sign(&books, call_off)?).then_some(call_off))
+                }
+                _ => Ok(Some(transfer)),
+            }
+        })
+        .await
     }
 }

@@ -278,6 +278,9 @@ impl Wallet {
         time: Duration,
         on_contest: OnContest,
     ) -> Result<bool, Error> {
+        let Some(transfer) = self.unless_given_up(transfer).await? else {
+            return Ok(false);
+        };
         let signed = self.transact(move |books| Ok(books.signature_of(&transfer)?));
         let Some(signed) = signed.await? else {
             return Ok(true);

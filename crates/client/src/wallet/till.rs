@@ -344,6 +344,6 @@ fn since_epoch() -> Duration {
     (SystemTime::now().duration_since(UNIX_EPOCH)).unwrap_or_default()
 }
 
-fn now() -> u64 {
+pub(super) fn now() -> u64 {
     since_epoch().as_secs()
 }

@@ -5,7 +5,7 @@ use crate::{
     wallet::{Scene, payment},
 };
 use lantern_client::{Cancellation, Error};
-use lantern_protocol::api::Code;
+use lantern_protocol::{Transfer, api::Code};
 use std::{
     future::poll_fn,
     task::Poll,
@@ -91,7 +91,8 @@ async fn a_payment_is_cancelled_only_with_the_receipt_of_what_took_its_slot() {
     let client = scene.fake.client(&[Refuses(Code::Invalid)]).await;
     let client = client.with_timeout(Duration::from_secs(3));
     let cut_off = lantern_client::Wallet::open(scene.folder.path(), client).unwrap();
-    assert!(matches!(cut_off.cancel(0).await, Err(Error::Pending(_))));
+    let error = cut_off.cancel(0).await.unwrap_err();
+    assert!(error.code() == "pending" && error.to_string().contains("may still have it paid"));
 
     let wallet = scene.open(&[Honest]).await;
     let Cancellation::Cancelled(receipt) = wallet.cancel(0).await.unwrap() else {
@@ -106,13 +107,48 @@ async fn a_payment_is_cancelled_only_with_the_receipt_of_what_took_its_slot() {
 }
 
 #[tokio::test]
-async fn a_payment_that_a_validator_has_locked_is_finished_and_gets_no_rival() {
+async fn a_payment_that_a_validator_has_locked_is_left_to_it_and_gets_no_rival() {
     let scene = timed_out(None).await;
     let wallet = scene.open(&[Honest]).await;
     let signed = wallet.find("tea").await.unwrap().unwrap().signed;
     scene.fake.ledger().locks = vec![signed];
-    assert!(matches!(wallet.cancel(0).await, Ok(Cancellation::Paid(_))));
-    assert_eq!(amounts_seen(&scene), [100]);
+    // It is finished only as the wallet makes its last read.
+    let reads = scene.fake.ledger().queries.len();
+    let finish = async {
+        while scene.fake.ledger().queries.len() < reads + 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let transfer = signed.transfer;
+        scene
+            .fake
+            .ledger()
+            .settled
+            .insert(transfer.slot(), transfer);
+    };
+    let outcome = tokio::join!(wallet.cancel(0), finish).0;
+    assert!(matches!(outcome, Ok(Cancellation::Paid(_))), "{outcome:?}");
+    assert!(amounts_seen(&scene).is_empty());
+}
+
+/// Bug Z3002. The gateway shows what it was once given, though no validator holds that.
+#[tokio::test]
+async fn a_cancelled_payment_is_not_sent_whoever_shows_it() {
+    for is_lane_closed in [false, true] {
+        let scene = Scene::thawing();
+        let wallet = scene.open(&[Honest]).await;
+        let signed = wallet.sign(&[payment(100, "tea")]).await.unwrap();
+        scene.fake.ledger().shown_unlocked = signed;
+        if is_lane_closed {
+            let opening = Transfer::opening(wallet.address().lane(1), 110);
+            scene.fake.ledger().settled.insert(opening.slot(), opening);
+        }
+        let outcome = wallet.cancel(0).await;
+        assert!(
+            matches!(outcome, Ok(Cancellation::Cancelled(_))),
+            "{outcome:?}"
+        );
+        assert!(!amounts_seen(&scene).contains(&100));
+    }
 }
 
 /// Bug F23.

@@ -5,22 +5,19 @@
 
 use super::{
     Submitter,
-    sendings::{Sendings, is_not_yet},
+    sendings::{Rival, Sendings},
+    stall::Stall,
     turns::Rest,
 };
 use crate::{
-    Client, Failure, Ticket,
+    Client, Ticket,
     clients::Owner,
     context::{Context, RequestId},
     queue::{Places, Queue},
-    round::FailedRun,
     siblings::{Passed, SiblingId},
     tuning::pool as tuning,
 };
-use lantern_protocol::{
-    BASE_DEPTH, Lane, MAX_RUN, SignedTransfer, Slot,
-    api::{Code, QueueCause},
-};
+use lantern_protocol::{BASE_DEPTH, Lane, MAX_RUN, SignedTransfer, Slot, api::QueueCause};
 use lantern_safety::{Duration, Instant};
 use smallvec::{SmallVec, smallvec};
 use std::collections::{BTreeSet, VecDeque};
@@ -56,6 +53,15 @@ impl Pooled {
 
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
         self.tickets.iter().map(|(ticket, _)| *ticket)
+    }
+
+    pub(super) fn clients(&self) -> impl Iterator<Item = Client> {
+        self.tickets.iter().map(|(_, client)| *client)
+    }
+
+    /// Whether nobody waits for it. It is then here only because it is out for votes.
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.tickets.is_empty()
     }
 
     pub(super) fn is_from_a_sibling(&self, context: &Context) -> bool {
@@ -127,29 +133,6 @@ pub struct SentRun {
     pub is_early: bool,
 }
 
-/// What is known of a sender whose lowest transfer has fallen short.
-pub struct Stall {
-    pub since: Instant,
-    failures: u32,
-    /// Whether it has been told "not yet" since a round last had no quorum.
-    was_refused: bool,
-    /// How long its latest round took.
-    took: Duration,
-    /// The best reason known, and the sequence that it was given for.
-    failure: Failure,
-    sequence: u64,
-    /// Whose stalled transfers these count among, and how many.
-    charged: Option<(Client, usize)>,
-}
-
-impl Stall {
-    /// In a backlog, the payment that this one waits for may still be in some queue. So time counts only from the backlog's end.
-    pub fn has_lasted(&self, context: &Context, millis: u64) -> bool {
-        let calm_since = (self.since).max(context.siblings.backlog_at().unwrap_or_default());
-        context.now >= calm_since + Duration(millis)
-    }
-}
-
 /// What is known of a sender that a second client has come to wait for, or whose receipts have skipped a slot. A hostile
 /// gateway that the wallet tried earlier has all that the wallet ever signed, and may have put replays ahead.
 pub struct Contest {
@@ -181,10 +164,12 @@ pub struct Sender {
     pub settled_below: u64,
     /// Whether it was taken back from a home that confirmed nothing for it. It is then passed again only if we are cut off.
     pub is_reclaimed: bool,
-    /// The sequence whose receipt it waits for a quorum to [deny](super::wariness).
+    /// The sequence whose receipt it waits for a quorum to [deny](super::doubts).
     pub held_back_for: Option<u64>,
     /// The lowest for which one has. That frees the later slots too, since locks have no gaps, but no earlier one.
     pub cleared_from: u64,
+    /// Whether any of its transfers has a rival that a quorum has yet to rule out.
+    pub has_rival: bool,
     pub contest: Option<Box<Contest>>,
     /// How often its run has begun with a slot that was said to be settled.
     settled_runs: u32,
@@ -209,6 +194,7 @@ impl Sender {
             is_reclaimed: false,
             held_back_for: None,
             cleared_from: u64::MAX,
+            has_rival: false,
             contest: None,
             settled_runs: 0,
         }
@@ -237,7 +223,15 @@ impl Sender {
     pub fn unchecked(&self) -> impl Iterator<Item = &Pooled> {
         (self.transfers.range(..self.run_length()))
             .take_while(|pooled| pooled.sequence() < self.cleared_from)
-            .filter_map(|pooled| (!pooled.sendings.was_batched()).then_some(&**pooled))
+            .filter_map(|pooled| pooled.sendings.batched.is_none().then_some(&**pooled))
+    }
+
+    /// A quorum has denied the receipt for `sequence`.
+    pub fn clear_from(&mut self, sequence: u64) {
+        (self.held_back_for, self.cleared_from) = (None, sequence);
+        self.has_rival &= (self.transfers.iter())
+            .take_while(|pooled| pooled.sequence() < sequence)
+            .any(|pooled| pooled.sendings.is_in_doubt());
     }
 
     /// Whether the transfer at `sequence` is out for votes, or with a sibling.
@@ -269,9 +263,11 @@ impl Sender {
     }
 
     /// Whether it is never passed on: it was taken back, or a sibling passed it to us. Two that disagreed would
-    /// otherwise pass it back and forth.
+    /// otherwise pass it back and forth. Nor does a sibling know of a rival that we sent.
     fn stays_here(&self, context: &Context) -> bool {
-        (self.is_reclaimed && !context.siblings.is_cut_off())
+        let was_batched = |it: &Pooled| it.sendings.rival == Rival::Batched;
+        ((self.is_reclaimed || self.has_rival) && !context.siblings.is_cut_off())
+            || (self.has_rival && self.transfers.iter().any(|it| was_batched(it)))
             || self.transfers[0].is_from_a_sibling(context)
     }
 
@@ -279,7 +275,7 @@ impl Sender {
     pub fn add_sending(&mut self, end: u64) {
         (self.transfers.iter_mut())
             .take_while(|pooled| pooled.sequence() < end)
-            .for_each(|pooled| pooled.sendings.add());
+            .for_each(|pooled| pooled.sendings.has_left = true);
     }
 
     /// Whether it queues here, or waits here in vain, although its home is elsewhere, or is away at a sibling that is gone, is stalled or has lost it.
@@ -330,82 +326,6 @@ impl Sender {
             .map_or(Duration::ZERO, |stall| context.now - stall.since);
         let backoff = tuning::RETRY_BACKOFF.limit(stalled_for / 4);
         backoff.max(context.clients.least_backoff(self.transfers[0].client))
-    }
-
-    /// Notes that its first transfer, which was `sent` then, fell short. Returns the reason to drop the sender, if the time has come.
-    pub fn stall(
-        &mut self,
-        context: &mut Context,
-        failed: &FailedRun,
-        sent: Instant,
-    ) -> Option<Failure> {
-        let now = context.now;
-        let verdict = &failed.verdict;
-        let sequence = failed.slot.sequence;
-        let stall = self.stall.get_or_insert_with(|| {
-            Box::new(Stall {
-                since: now,
-                failures: 0,
-                was_refused: false,
-                took: Duration::ZERO,
-                failure: Code::Pending.into(),
-                sequence,
-                charged: None,
-            })
-        });
-        stall.failures += 1;
-        let says_more = verdict.failure.code != Code::Pending
-            || (verdict.failure.blocked.is_some() && stall.failure.code == Code::Pending);
-        // A conflict stays true. But "not yet" is true only of the round that said it, and its time is no part of an outage's.
-        let has_lapsed = is_not_yet(stall.failure.code);
-        // The hold may be shorter than every round, and would then never end.
-        let usual = (stall.took * 2).min(tuning::LONGEST_USUAL_ROUND);
-        stall.took = now - sent;
-        let is_old = stall.took >= usual.max(Duration(context.settings.refused_hold_ms));
-        let begins = is_not_yet(verdict.failure.code) && (is_old || !stall.was_refused);
-        stall.was_refused = begins || (stall.was_refused && failed.had_quorum);
-        if begins || (has_lapsed && !failed.had_quorum) {
-            stall.since = now;
-        }
-        if says_more || has_lapsed || stall.sequence != sequence {
-            stall.failure = verdict.failure.clone();
-            stall.sequence = sequence;
-        }
-
-        if verdict.is_senders_fault && stall.charged.is_none() {
-            // Anyone can put a replay in front, and have no room left. So whoever waits for the last transfer can stand in.
-            let first = self.transfers[0].client;
-            let last = self.transfers.back().expect("it is never empty");
-            let others = (last.tickets.iter())
-                .filter(|&&(_, client)| client != first && !verdict.settled.is_empty())
-                .map(|&(_, client)| (client, 1));
-            let mut payers = [(first, failed.uncovered)].into_iter().chain(others);
-            stall.charged =
-                payers.find(|&(client, count)| context.clients.stall(now, client, count));
-            if stall.charged.is_none() {
-                return Some(stall.failure.clone());
-            }
-        }
-
-        // More than `f` locks on another transfer leave this one no quorum, unless it has one already.
-        if stall.failure.code == Code::Conflict && verdict.is_agreed && verdict.settled.is_empty() {
-            return Some(stall.failure.clone());
-        }
-
-        let hold = match stall.failure.code {
-            Code::Pending => context.settings.pending_hold_ms,
-            _ => context.settings.refused_hold_ms,
-        };
-        stall
-            .has_lasted(context, hold)
-            .then(|| stall.failure.clone())
-    }
-
-    /// Its first transfer has gone, so its failures no longer count.
-    pub fn unstall(&mut self, context: &mut Context) {
-        if let Some((client, count)) = self.stall.take().and_then(|stall| stall.charged) {
-            context.clients.unstall(client, count);
-        }
     }
 
     /// The slots whose receipts to ask for, when validators say that its first is settled. They do not say how many more

@@ -1,90 +1,53 @@
-//! Whether some validator may hold a transfer.
-//!
-//! A validator that has locked a transfer has it certified by itself, and a rival could split the votes for ever. So each
-//! transfer has a count of the times that it has left the gateway. Only a refusal lowers that: by a quorum of votes,
-//! or by a sibling that keeps such a count too. A refusal says nothing of a later sending. The count
-//! [outlasts](super::let_go) the transfer's stay in the pool.
-//!
-//! Every answer without a receipt goes through [`Sendings::answer`].
+//! Where a transfer has been. This [outlasts](super::doubts) its stay in the pool, and no refusal undoes it.
 
 use crate::Failure;
 use lantern_protocol::api::Code;
+use lantern_safety::Instant;
 
 #[derive(Clone, Copy, Default)]
 pub struct Sendings {
-    made: u32,
-    refused: u32,
-    /// The most transfers that have gone ahead of it in a run.
-    most_ahead: u16,
-    was_batched: bool,
+    /// Whether validators may have seen it, in our batch or a sibling's.
+    pub has_left: bool,
+    /// When it first went in one of this gateway's own batches.
+    pub batched: Option<Instant>,
+    pub rival: Rival,
+}
+
+/// How far another transfer for its slot went before it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rival {
+    #[default]
+    None,
+    /// At most to a sibling, which then knows of it too.
+    Passed,
+    Batched,
 }
 
 impl Sendings {
-    /// A sibling may have put it in a batch, behind any others.
-    pub fn add(&mut self) {
-        self.count(u16::MAX);
-    }
-
-    /// It has gone in a batch, with so many `ahead` of it in its run.
-    pub fn add_behind(&mut self, ahead: u16) {
-        self.was_batched = true;
-        self.count(ahead);
-    }
-
-    /// Whether it has gone in one of this gateway's own batches. A sibling may have held it back.
-    pub fn was_batched(self) -> bool {
-        self.was_batched
-    }
-
-    fn count(&mut self, ahead: u16) {
-        self.made = self.made.saturating_add(1);
-        self.most_ahead = self.most_ahead.max(ahead);
-    }
-
-    /// If so, a validator may have locked it in that longer run, and still refuse the shorter one for its gap.
-    pub fn went_behind_more_than(self, ahead: u16) -> bool {
-        self.most_ahead > ahead
-    }
-
-    /// One of its sendings was refused. If that was the latest, and `shows_no_lock`, the earlier ones left none either.
-    pub fn refuse(&mut self, shows_no_lock: bool) {
-        self.refused = match shows_no_lock {
-            true => self.made,
-            false => self.refused + u32::from(self.may_be_held()),
-        };
-    }
-
-    /// The sibling that it was passed to has dropped it, with this answer.
-    pub fn hear_home(&mut self, code: Code) {
-        if code != Code::Overloaded {
-            self.add();
-        }
-        if is_not_yet(code) {
-            self.refuse(code != Code::MissingPredecessor);
+    /// Those of a rival that comes next. The memory has one transfer for each slot, so that may have left before too.
+    pub fn of_a_rival(self) -> Self {
+        Self {
+            has_left: true,
+            batched: None,
+            rival: (self.batched).map_or(self.rival.max(Rival::Passed), |_| Rival::Batched),
         }
     }
 
-    pub fn may_be_held(self) -> bool {
-        self.made > self.refused
+    /// Whether it has a rival, and has yet to follow that to the validators.
+    pub fn is_in_doubt(self) -> bool {
+        self.rival != Rival::None && self.batched.is_none()
+    }
+
+    pub fn add_batch(&mut self, now: Instant) {
+        self.has_left = true;
+        self.batched.get_or_insert(now);
     }
 
     /// What may be said of a transfer that is turned away for this `failure`.
     pub fn answer(self, failure: &Failure) -> Failure {
-        let may_mislead = match failure.code {
-            Code::Overloaded => self.made > 0,
-            code => is_not_yet(code) && self.may_be_held(),
-        };
-        match may_mislead {
-            true => Code::Pending.into(),
-            false => failure.clone(),
+        match failure.code {
+            Code::Overloaded if self.has_left => Code::Pending.into(),
+            _ => failure.clone(),
         }
     }
-}
-
-/// Whether `code` says that validators refuse a transfer for now, and so do not hold it.
-pub fn is_not_yet(code: Code) -> bool {
-    matches!(
-        code,
-        Code::MissingPredecessor | Code::InsufficientFunds | Code::RecipientUnopened
-    )
 }

@@ -143,7 +143,11 @@ fn a_sender_that_keeps_paying_behind_an_overdraft_is_told_of_it() {
         world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
         world.run(190);
     }
-    assert_eq!(world.codes().first(), Some(&Code::InsufficientFunds));
+    let (_, failure) = &world.unconfirmed[0];
+    assert_eq!(
+        (failure.code, failure.reason),
+        (Code::Pending, Some(Code::InsufficientFunds))
+    );
 }
 
 #[test]

@@ -4,6 +4,7 @@
 mod asking;
 mod backlog;
 mod busy_committee;
+mod cancelling;
 mod credits;
 mod crowds;
 mod cut_off;
@@ -19,6 +20,7 @@ mod lookups;
 mod overload;
 mod paying;
 mod random;
+mod refusals;
 mod rivals;
 mod runs;
 mod scripted;

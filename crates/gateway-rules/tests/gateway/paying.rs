@@ -104,10 +104,8 @@ fn an_overdraft_is_named_truly_and_holds_up_only_its_successors() {
     world.run(5_000);
     assert_eq!(world.confirmed.len(), 21);
     assert!(world.slowest() <= 60);
-    assert_eq!(
-        world.codes(),
-        [Code::InsufficientFunds, Code::MissingPredecessor]
-    );
+    assert_eq!(world.codes(), [Code::Pending, Code::MissingPredecessor]);
+    assert_eq!(world.unconfirmed[0].1.reason, Some(Code::InsufficientFunds));
     assert_eq!(world.gateways[0].load().0, 0);
 }
 
@@ -572,6 +570,6 @@ fn a_hold_that_is_shorter_than_a_round_soon_ends_in_a_reason() {
     };
     let mut world = World::with_settings(4, 400, settings);
     world.submit(0, 1, vec![world.transfer(1, 0, 2, u64::MAX / 2)]);
-    world.run(2_000);
+    world.run(3_000);
     assert_eq!(world.codes(), [Code::InsufficientFunds]);
 }

@@ -1,10 +1,10 @@
-//! A gateway that has sent one transfer for a slot hands it to whoever brings another, and does not split the votes.
+//! A gateway that has sent one transfer for a slot sends no other while validators hold that, and so does not split the votes.
 
 use crate::{backlog::set_links, scripted::Role, world::World};
 use lantern_gateway_rules::{Gateway, Input, Settings};
 use lantern_protocol::{Equivocation, SignedTransfer, Verify, api::Code, wire::Request};
 
-fn was_sent(world: &World, signed: &SignedTransfer) -> bool {
+pub fn was_sent(world: &World, signed: &SignedTransfer) -> bool {
     world.requests().any(|(_, request)| {
         matches!(request, Request::Vote(batch) if batch.batch.transfers().contains(&signed.transfer))
     })
@@ -34,15 +34,9 @@ fn hang_up() -> (World, [SignedTransfer; 2]) {
 }
 
 #[test]
-fn a_rival_is_handed_the_transfer_whose_client_hung_up() {
-    let (mut world, rivals) = hang_up();
-    world.submit(0, 2, vec![rivals[1]]);
-    world.run(5_000);
-    assert_returned(&world, rivals);
-
-    world.submit(0, 2, vec![rivals[0]]);
-    world.run(1_000);
-    assert_eq!(world.confirmed[0].0, rivals[0].transfer);
+fn a_rival_waits_for_the_holders_of_a_transfer_whose_client_hung_up() {
+    let (world, rivals) = hang_up();
+    assert_kept(world, rivals);
 }
 
 /// Bug Z1062. A quorum serves the gateway all the while, and nobody finishes the first transfer.
@@ -75,18 +69,24 @@ fn a_full_memory_forgets_the_transfer_that_was_let_go_longest_ago() {
 
     // Only the forgotten one's rival is forwarded, which is Z1581.
     world.cast(0..4, Role::Honest);
+    world.validators[..2]
+        .iter_mut()
+        .for_each(|it| it.lock(next));
     set_links(&mut world, 1..2, 0..4, false);
     set_links(&mut world, 0..1, 0..4, true);
     world.run(15_000);
+    world.validators[..2]
+        .iter_mut()
+        .for_each(|it| it.lock(oldest));
     let [of_oldest, of_next] = [2, 3].map(|from| world.transfer(from, 0, 6, 1));
     world.submit(0, 2, vec![of_oldest, of_next]);
     world.run(5_000);
     assert!(was_sent(&world, &of_oldest));
-    assert_returned(&world, [next, of_next]);
+    assert!(!was_sent(&world, &of_next));
 }
 
 #[test]
-fn a_rival_is_handed_the_transfer_that_the_gateway_gave_up_on() {
+fn a_rival_waits_for_the_holders_of_a_transfer_that_the_gateway_gave_up_on() {
     let mut world = World::new(4, 20);
     let rivals = [2, 3].map(|to| world.transfer(1, 0, to, 1));
     world.cast(2..4, Role::Dark);
@@ -94,11 +94,7 @@ fn a_rival_is_handed_the_transfer_that_the_gateway_gave_up_on() {
     while world.unconfirmed.is_empty() {
         world.run(100);
     }
-
-    world.cast(2..4, Role::Honest);
-    world.submit(0, 2, vec![rivals[1]]);
-    world.run(5_000);
-    assert_returned(&world, rivals);
+    assert_kept(world, rivals);
 }
 
 #[test]
@@ -115,7 +111,7 @@ fn a_transfer_that_validators_refused_does_not_keep_its_slot() {
 }
 
 /// The first gateway reaches no validator, and passes everything to its sibling.
-fn cut_off() -> (World, [SignedTransfer; 2]) {
+pub fn cut_off() -> (World, [SignedTransfer; 2]) {
     let settings = Settings {
         siblings: 1,
         ..Settings::default()
@@ -138,12 +134,12 @@ fn a_home_hands_its_transfer_to_the_sibling_that_passes_it_a_rival() {
     assert_eq!(world.confirmed[0].0, rivals[0].transfer);
 }
 
-fn withdraw(world: &mut World, ticket: u64, signed: &SignedTransfer) {
+pub fn withdraw(world: &mut World, ticket: u64, signed: &SignedTransfer) {
     let slots = vec![signed.transfer.slot()];
     world.input(0, Input::Withdraw { ticket, slots });
 }
 
-fn await_answer(world: &mut World) -> Code {
+pub fn await_answer(world: &mut World) -> Code {
     let before = world.unconfirmed.len();
     while world.unconfirmed.len() == before {
         assert!(world.confirmed.is_empty());
@@ -164,17 +160,21 @@ fn outage() -> (World, [SignedTransfer; 2]) {
     (world, rivals)
 }
 
+/// The rival is not sent, however long it waits. The other gateway stands in for the holders, who finish the first.
 #[track_caller]
-fn assert_kept(mut world: World, rivals: [SignedTransfer; 2]) {
+fn assert_kept(mut world: World, [first, rival]: [SignedTransfer; 2]) {
     world.cast(0..4, Role::Honest);
     set_links(&mut world, 0..1, 0..4, true);
-    world.submit(0, 2, vec![rivals[1]]);
-    world.run(15_000);
-    assert_returned(&world, rivals);
+    world.submit(0, 2, vec![rival]);
+    assert_eq!(await_answer(&mut world), Code::Pending);
 
-    world.submit(0, 2, vec![rivals[0]]);
-    world.run(1_000);
-    assert_eq!(world.confirmed[0].0, rivals[0].transfer);
+    world.submit(0, 2, vec![rival]);
+    set_links(&mut world, 1..2, 0..4, true);
+    world.submit(1, 1, vec![first]);
+    world.run(15_000);
+    assert!(!was_sent(&world, &rival), "the rival was forwarded");
+    assert_eq!(world.confirmed[0].0, first.transfer);
+    assert_eq!(world.codes().last(), Some(&Code::Conflict));
 }
 
 /// Bug E2.
@@ -223,10 +223,10 @@ fn a_new_refusal_does_not_undo_an_earlier_sending() {
 
     world.cast(2..4, Role::Honest);
     world.submit(0, 1, vec![rivals[0]]);
-    assert_eq!(await_answer(&mut world), Code::Pending);
+    assert_eq!(await_answer(&mut world), Code::MissingPredecessor);
     world.submit(0, 2, vec![rivals[1]]);
-    world.run(5_000);
-    assert_returned(&world, rivals);
+    assert_eq!(await_answer(&mut world), Code::Pending);
+    assert!(!was_sent(&world, &rivals[1]));
 }
 
 /// Bug Z1008.
@@ -308,7 +308,11 @@ fn a_liar_that_votes_for_an_unfunded_transfer_does_not_make_it_keep_its_slot() {
     world.round_trips[3] = 300;
     let [unfunded, sound] = [u64::MAX / 2, 1].map(|amount| world.transfer(1, 0, 2, amount));
     world.submit(0, 1, vec![unfunded]);
-    assert_eq!(await_answer(&mut world), Code::InsufficientFunds);
+    assert_eq!(await_answer(&mut world), Code::Pending);
+    assert_eq!(
+        world.unconfirmed.last().unwrap().1.reason,
+        Some(Code::InsufficientFunds)
+    );
 
     world.submit(0, 1, vec![sound]);
     world.run(1_000);
@@ -425,7 +429,11 @@ fn a_laggard_that_refuses_for_a_gap_does_not_make_an_unfunded_transfer_keep_its_
     assert_eq!(await_answer(&mut world), Code::Pending);
     world.cast(2..4, Role::Honest);
     world.submit(0, 1, vec![unfunded]);
-    assert_eq!(await_answer(&mut world), Code::InsufficientFunds);
+    assert_eq!(await_answer(&mut world), Code::Pending);
+    assert_eq!(
+        world.unconfirmed.last().unwrap().1.reason,
+        Some(Code::InsufficientFunds)
+    );
 
     world.submit(0, 1, vec![sound]);
     world.run(2_000);

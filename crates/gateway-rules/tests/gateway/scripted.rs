@@ -66,7 +66,6 @@ pub struct Scripted {
     pub clock: Millis,
     /// What else its status says.
     pub phase: Phase,
-    /// Unless this is zero, it also denies no receipt for a slot that it has locked.
     pub locked: u64,
     pub peers: u16,
     /// An account whose locks never settle here, so that no read of it gets a barrier.
@@ -594,9 +593,7 @@ impl Scripted {
             .find_map(|bundle| bundle.receipts().next());
         match found {
             _ if self.role == Role::Refuser => Reply::Rejected(RequestError::NotKept),
-            None if self.locked > 0 && self.signed.contains_key(&slot) => {
-                Reply::Rejected(RequestError::Busy)
-            }
+            None if self.signed.contains_key(&slot) => Reply::Rejected(RequestError::Busy),
             None => Reply::Rejected(RequestError::Unsettled),
             Some(_) if !self.keeps => Reply::Rejected(RequestError::NotKept),
             Some(receipt) => Reply::Receipt(Box::new(receipt)),

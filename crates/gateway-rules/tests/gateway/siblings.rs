@@ -378,15 +378,14 @@ fn a_siblings_refusal_is_not_applied_to_a_rival() {
     world.input(0, Input::Withdraw { ticket: 1, slots });
     world.submit(0, 2, vec![rival]);
     world.input(0, Input::Sibling(0, refusal.clone()));
-    assert_eq!(world.codes()[1..], []);
+    assert_eq!(world.codes()[1..], [Code::Pending]);
 
     // Nor is it applied to a later sending of the same transfer.
     world.submit(0, 3, vec![first]);
     world.input(0, Input::Sibling(0, refusal));
-    assert_eq!(world.codes()[1..], [Code::Pending]);
     set_links(&mut world, 0..1, 0..4, true);
     world.run(15_000);
-    assert_eq!(world.codes()[1..], [Code::Pending, Code::Conflict]);
+    assert_eq!(world.codes()[1..], [Code::Pending, Code::Pending]);
 }
 
 /// Z31. The first gateway is cut off. It remembers the withdrawal for good, but hides its home's refusals only for a while.
@@ -449,7 +448,10 @@ fn a_homes_overloaded_is_passed_on_only_for_a_transfer_that_has_gone_nowhere_els
 #[test]
 fn through_random_withdrawals_no_sound_transfer_gets_its_rivals_refusal() {
     let (mut refused, mut confirmed) = (0, 0);
-    for seed in 0..60_u64 {
+    for (seed, slowness) in (0..60_u64)
+        .map(|it| (it, 1))
+        .chain((0..10).map(|it| (it, 3)))
+    {
         let settings = Settings {
             siblings: 1,
             refused_hold_ms: 100,
@@ -476,7 +478,7 @@ fn through_random_withdrawals_no_sound_transfer_gets_its_rivals_refusal() {
             world.submit(0, ticket, vec![signed]);
 
             let before = world.unconfirmed.len();
-            world.run(wait.into());
+            world.run(slowness * u64::from(wait));
             let is_refused = |(slot, failure): &(Slot, Failure)| {
                 *slot == signed.transfer.slot() && failure.code == Code::InsufficientFunds
             };
