@@ -1727,3 +1727,8 @@ These tested what was deleted. Nothing that a supported release sends or stores 
 - `a_hold_that_is_shorter_than_a_round_…` allows 3 s of simulated time, and not 2, since the reason now takes a read. For the same cause `through_random_withdrawals_…` met no refusal, and has ten more plays with longer waits.
 - `a_siblings_refusal_is_not_applied_to_a_rival` expected the rival to be handed the withdrawn transfer. It is now passed on, and the crossing refusal must come out as `pending`.
 - `a_payment_that_a_validator_has_locked_is_finished_…`, its twin in TypeScript's `till.test.ts` and the recorded `call_offs` demanded that `cancel` send a payment that is shown. The validator now finishes it, and the wallet must send nothing.
+
+## With the fix of F28 in TypeScript
+
+- Two tests in `old-store.test.ts`, and `a slot stays taken when its signer …`, demanded that another call sign a claim which has no signature. That is F28. They now demand `blocked`, or ask for that payment, and then what they did before.
+- Tests that staged a pending payment now store its signature too, as the wallet does.

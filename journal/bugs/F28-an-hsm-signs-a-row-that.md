@@ -1,6 +1,6 @@
 # F28: An HSM signs a row that was changed in the outbox
 
-> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -14,4 +14,7 @@
 
 **Test.** `a_signer_is_not_asked_for_a_row_that_was_changed_in_the_outbox`, in `crates/client/tests/sdk/signers.rs`.
 
-**What is left.** TypeScript stores no signatures, and signs any claim in its store, with either kind of key. Its old pending claims cannot be told from planted ones, and must still finish. Its test marked F28 is expected to fail. In Rust, a planted payment to oneself is still signed, which can cost the reserve of a lane.
+**In TypeScript.** That wallet stored no signatures, and signed whatever its store held: a claim, a transfer that the network had shown, or a call-off. It now signs only what a caller of this process has named, and payments to itself. Anything else goes with its stored signature.
+We did not copy the seals, which cost one more prompt in each process. So a claim that was left with no signature, by a signer that failed or by 0.2.0, is `unasked` until it is repeated or cancelled. The tests are marked F28, in `sdk/typescript/test/signing.test.ts`.
+
+**The limit.** In both SDKs a planted payment to oneself is still signed. That pays nobody, but can cost the reserve of a lane.

@@ -1,16 +1,16 @@
 // The outbox: which transfer each slot of one account is for, and what else is known to bear its signature.
 //
-// A transfer claims its slot, durably, before it is signed, and a claim is never changed. The store lets
+// A transfer claims its slot, durably, before its signature leaves the wallet, and a claim is never changed. The store lets
 // exactly one writer create a name, so no crash, process or tab can sign two payments for a slot. There
 // is no lock, so none can go stale.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { list } from "./bytes.ts";
+import { list, type Hex } from "./bytes.ts";
 import type { Receipt } from "./receipt.ts";
 import { Known, type Till } from "./rules.ts";
 import type { Unwanted } from "./shop.ts";
-import { transferBytes, type Transfer } from "./transfer.ts";
+import { isSame, transferBytes, type SignedTransfer, type Transfer } from "./transfer.ts";
 import type { Shop } from "./wanted.ts";
 
 /** The `unaskedUntil` of a payment that is not at a till, which any call may send. */
@@ -29,7 +29,7 @@ export interface Store {
 export interface Terms {
   /** When it was made, in milliseconds since the Unix epoch. */
   madeAt?: number;
-  till?: Till & { shop?: Shop; again?: boolean };
+  till?: Till & { shop?: Shop; again?: boolean; signature?: Hex };
 }
 
 export interface Claim extends Terms {
@@ -74,7 +74,11 @@ export class Outbox {
   readonly #claims: Folder<Transfer & Terms>;
   readonly #receipts: Folder<Receipt>;
   /** What the network has shown, a look at a time. */
-  readonly #shown: Folder<Transfer[]>;
+  readonly #shown: Folder<SignedTransfer[]>;
+  /** The same from earlier releases, which kept no signatures. */
+  readonly #shownUnsigned: Folder<Transfer[]>;
+  /** The signatures of claims that were made without one, by sequence. */
+  readonly #signatures: Folder<Hex>;
   /** This wallet's openings, refunds and call-offs, by sequence. */
   readonly #upkeep: Folder<Transfer>;
   /** The claims that the payer no longer wants paid, by sequence. */
@@ -94,7 +98,9 @@ export class Outbox {
     const folder = <T>(name: string) => new Folder<T>(store, `${network}/${account}/${name}`);
     this.#claims = folder("transfers");
     this.#receipts = folder("receipts");
-    this.#shown = folder("shown");
+    this.#shown = folder("shown-signed");
+    this.#shownUnsigned = folder("shown");
+    this.#signatures = folder("signatures");
     this.#upkeep = folder("upkeep");
     this.#withdrawn = folder("withdrawn");
     this.#lapsed = folder("lapsed");
@@ -178,10 +184,27 @@ export class Outbox {
   }
 
   /** Keeps transfers that the network has shown, whose signatures have been checked. */
-  async learn(shown: Transfer[]): Promise<void> {
-    const known = await this.known();
-    const news = new Known(shown.filter((it) => !known.has(it))).all();
-    if (news.length > 0) await this.#shown.create(bytesToHex(sha256(list(news, transferBytes))), news);
+  async learn(shown: SignedTransfer[]): Promise<void> {
+    const known = await this.sendable();
+    const news = shown.filter(({ transfer }) => {
+      const isNew = !known.has(transfer);
+      known.add(transfer);
+      return isNew;
+    });
+    const name = () => bytesToHex(sha256(list(news, ({ transfer }) => transferBytes(transfer))));
+    if (news.length > 0) await this.#shown.create(name(), news);
+  }
+
+  async keepSignature({ transfer, signature }: SignedTransfer): Promise<void> {
+    await this.#signatures.create(transfer.sequence, signature);
+  }
+
+  /** What the store offers as the signature of `transfer`. None has been checked. */
+  async signaturesOf(transfer: Transfer): Promise<Hex[]> {
+    const { sequence } = transfer;
+    const shown = (await this.#shown.all()).flat().filter((it) => isSame(it.transfer, transfer));
+    const own = [(await this.#claims.read(sequence))?.till?.signature, await this.#signatures.read(sequence)];
+    return [...shown.map(({ signature }) => signature), ...own.filter((it) => it !== undefined)];
   }
 
   /** Makes an opening, a refund or a call-off known, unless its slot has one. Returns the one that may be signed. */
@@ -191,7 +214,15 @@ export class Outbox {
   }
 
   async known(): Promise<Known> {
-    return new Known([...(await this.#shown.all()).flat(), ...(await this.#upkeep.all())]);
+    const known = await this.sendable();
+    for (const transfer of (await this.#shownUnsigned.all()).flat()) known.add(transfer);
+    return known;
+  }
+
+  /** What is known, and has its signature or needs none. The network shows again whatever else it still holds. */
+  async sendable(): Promise<Known> {
+    const shown = (await this.#shown.all()).flat().map(({ transfer }) => transfer);
+    return new Known([...shown, ...(await this.#upkeep.all())]);
   }
 
   /** Keeps the receipt of a slot, whichever transfer won it. */

@@ -5,13 +5,12 @@
 
 import type { Client } from "./client.ts";
 import { hasCode, LanternError } from "./errors.ts";
-import type { Key } from "./key.ts";
 import { callOffOf, laneOf } from "./lane.ts";
 import { ANY_CALL, type Claim, type Outbox } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
 import { PATIENCE_MS, type Rules, type Step, type Wish } from "./rules.ts";
-import { Signing, type OutsideSigner } from "./signing.ts";
+import { UNSIGNED, type Signatures } from "./signatures.ts";
 import { isSame, NO_REFERENCE, type SignedTransfer, type Transfer } from "./transfer.ts";
 import { outcome, type Sent, type View } from "./view.ts";
 import { askShop, UNWANTED, type Shop } from "./wanted.ts";
@@ -40,7 +39,7 @@ export interface Asking {
 }
 
 export class Sender {
-  readonly #key: Signing;
+  readonly #key: Signatures;
   readonly #rules: Rules;
   readonly #outbox: Outbox;
   readonly #view: View;
@@ -48,8 +47,8 @@ export class Sender {
   #tried?: { transfer: Transfer; since: number };
   readonly #maySend = async (rival: Transfer) => !(await this.#view.isBarred(rival));
 
-  constructor(key: Key | OutsideSigner, rules: Rules, outbox: Outbox, view: View) {
-    this.#key = new Signing(key);
+  constructor(key: Signatures, rules: Rules, outbox: Outbox, view: View) {
+    this.#key = key;
     this.#rules = rules;
     this.#outbox = outbox;
     this.#view = view;
@@ -63,7 +62,7 @@ export class Sender {
       if (balance.next > (goal.through ?? Infinity)) return { balance };
 
       const claim = await this.#outbox.claimAt(balance.next);
-      const known = await this.#outbox.known();
+      const known = await this.#outbox.sendable();
       const wantsLane = laneOf(balance.next) === goal.above;
       const step = this.#rules.step(balance, known, {
         own: claim?.transfer,
@@ -88,6 +87,11 @@ export class Sender {
         if (await this.#callOff(client, claim.transfer)) continue;
         if (!isAsked) return { balance, unasked: claim.transfer };
         throw new LanternError("pending", { message: await this.advice(client, claim.transfer) });
+      } else if (!(await this.#key.isGenuine(claim.transfer))) {
+        if (isAsked)
+          throw new LanternError("pending", { message: await this.advice(client, claim.transfer) });
+        if (!goal.waits || !(await this.#waitForSignature(client, claim)))
+          return { balance, unasked: claim.transfer };
       } else if (isAsked || (await this.#isForAnyCall(claim))) {
         await this.#whileWanted(client, claim, asking, (client) => this.#send(client, claim.transfer, goal));
       } else if (!goal.waits || !(await this.#waitFor(client, claim)))
@@ -96,11 +100,13 @@ export class Sender {
   }
 
   /** What its payer must do about a pending `transfer` that is not being sent. */
-  async advice({ network }: Client, { amount, recipient, sequence }: Transfer): Promise<string> {
+  async advice({ network }: Client, transfer: Transfer): Promise<string> {
+    const { amount, recipient, sequence } = transfer;
     const { unwanted, isHandedOver } = await this.#view.waiting((await this.#outbox.claimAt(sequence))!);
     const payment = `A payment to ${recipient} of ${network.formatMoney(amount)}`;
     if (unwanted)
       return `${payment} is no longer being sent. ${UNWANTED[unwanted]} It can still go through until you cancel it.`;
+    if (!(await this.#key.isGenuine(transfer))) return `${payment} ${UNSIGNED}`;
     return `${payment} ${isHandedOver ? "was signed for a till, and is not confirmed" : "timed out"}. Send it again, or cancel it.`;
   }
 
@@ -110,6 +116,7 @@ export class Sender {
     transfer: Transfer,
     { isNew, ...asking }: Asking & { isNew?: boolean } = {},
   ): Promise<Sent> {
+    this.#key.name(transfer);
     // Another copy may since have closed an order's lane, and paid it in the next with its user's consent.
     const mustRead = !isNew && transfer.reference !== NO_REFERENCE;
     for (let hasRead = false; ; hasRead = true) {
@@ -130,12 +137,13 @@ export class Sender {
 
   /** Signs a `transfer` that has claimed its slot, for someone else to send. */
   async signed(client: Client, transfer: Transfer): Promise<SignedTransfer> {
+    this.#key.name(transfer);
     return this.#key.sign(client, transfer);
   }
 
   /** Finishes what closed lanes can, and takes back what nothing can claim. Says whether anything settled. */
   async tidy(client: Client): Promise<boolean> {
-    const known = await this.#outbox.known();
+    const known = await this.#outbox.sendable();
     for (const row of this.#view.closed.values()) {
       const step = this.#rules.closed(row, known);
       if (step.kind === "spent" || step.kind === "held") {
@@ -153,7 +161,7 @@ export class Sender {
       const brief = client.timed(Math.min(PATIENCE_MS, client.leftMs / 3));
       const settle = async () => {
         const signed = await this.#key.sign(brief, transfer);
-        const receipt = await brief.decide(signed, (shown) => this.#view.learn(shown), this.#maySend);
+        const receipt = await brief.decide(signed, (_, shown) => this.#view.learn(shown), this.#maySend);
         await this.#keep(receipt);
         await brief.deliver(receipt);
       };
@@ -179,7 +187,7 @@ export class Sender {
   ): Promise<Receipt | undefined> {
     const { sequence } = transfer;
     const claim = await this.#outbox.claimAt(sequence);
-    const known = await this.#outbox.known();
+    const known = await this.#outbox.sendable();
     if (asking.shop && claim && isSame(claim.transfer, transfer))
       await this.#outbox.addShop(claim, asking.shop);
     const isGivenUp = claim !== undefined && (await this.#view.isGivenUp(claim));
@@ -234,6 +242,14 @@ export class Sender {
       if ((await this.#view.waiting(claim)).pause) return false;
     }
     return client.leftMs > PATIENCE_MS;
+  }
+
+  /** Waits a while for another process's signer. Says whether that has signed `claim`. */
+  async #waitForSignature(client: Client, { transfer }: Claim): Promise<boolean> {
+    for (const turn = client.timed(PATIENCE_MS); turn.leftMs > 0; await turn.rest(LOOK_AGAIN_MS))
+      if ((await this.#outbox.receipt(transfer.sequence)) || (await this.#key.isGenuine(transfer)))
+        return true;
+    return false;
   }
 
   /** Signs `claim` and runs `send`, unless it is given up before or meanwhile. */
@@ -322,7 +338,7 @@ export class Sender {
       stop.signal.addEventListener("abort", () => resolve(undefined)),
     );
 
-    const onShown = async (shown: Transfer[]) => {
+    const onShown = async (_: Transfer[], shown: SignedTransfer[]) => {
       await this.#view.learn(shown);
       const step = await this.#step({});
       if (step?.kind !== "finish" || isSame(step.transfer, transfer)) return;
@@ -335,7 +351,7 @@ export class Sender {
       if (!hasCode(cause, "pending", "contested")) throw cause;
       // Every gateway may refuse it long before the rules have had their wait.
       if (await watching) return undefined;
-      const isContested = (await this.#outbox.known()).at(transfer.sequence).length > 1;
+      const isContested = (await this.#outbox.sendable()).at(transfer.sequence).length > 1;
       if (!isContested && cause.code === "pending") throw cause;
       throw new LanternError("contested", { cause, message: client.network.canThaw ? THAWING : undefined });
     });
@@ -385,7 +401,7 @@ export class Sender {
     const step = PATIENCE_MS / 8;
     while (due - performance.now() > 2 * step && client.leftMs > 0) {
       await client.rest(step);
-      if (client.leftMs === 0 || (await this.#outbox.known()).at(sequence).length < 2) continue;
+      if (client.leftMs === 0 || (await this.#outbox.sendable()).at(sequence).length < 2) continue;
       const read = await client
         .timed(due - performance.now())
         .balance(sender)
@@ -401,7 +417,7 @@ export class Sender {
     const row = this.#view.top;
     if (!row) return undefined;
     const own = (await this.#outbox.claimAt(row.next))?.transfer;
-    return this.#rules.step(row, await this.#outbox.known(), { ...wish, own });
+    return this.#rules.step(row, await this.#outbox.sendable(), { ...wish, own });
   }
 
   /** Stores the opening that `step` calls for, or says why there can be none. */
@@ -423,13 +439,13 @@ export class Sender {
   async #callOff(client: Client, transfer: Transfer): Promise<boolean> {
     try {
       for (let waits = 0; ; waits++) {
-        const isShown = (await this.#outbox.known()).has(transfer);
+        const isShown = (await this.#outbox.sendable()).has(transfer);
         const [row] = await Promise.all([
           client.balance(transfer.sender),
           isShown || this.#view.look(client, transfer.sequence),
         ]);
         const consents = await this.#outbox.isWithdrawn(transfer.sequence);
-        const step = this.#rules.callOff(transfer, row, await this.#outbox.known(), waits, consents);
+        const step = this.#rules.callOff(transfer, row, await this.#outbox.sendable(), waits, consents);
         if (step.kind === "fill") await this.#outbox.undertake(step.transfer);
         if (step.kind !== "wait") return step.kind !== "ask";
         await client.rest(PATIENCE_MS);

@@ -8,8 +8,9 @@ import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
 import { PATIENCE_MS, sending, type Rules } from "./rules.ts";
 import type { Unwanted } from "./shop.ts";
+import type { Signatures } from "./signatures.ts";
 import type { Statement } from "./statement.ts";
-import { isSame, type Transfer } from "./transfer.ts";
+import { isSame, type SignedTransfer, type Transfer } from "./transfer.ts";
 
 /** How many missing receipts one call asks gateways for. The latest come first. */
 const RECALL = 20;
@@ -60,12 +61,14 @@ export class View {
   readonly #rules: Rules;
   readonly #outbox: Outbox;
   readonly #statement: Statement;
+  readonly #signatures: Signatures;
   /** What the closed lanes held when they were read. Whatever settles in one lowers it. */
   #held = 0n;
   /** A read that was made for a payment that is yet to be asked for, and when it ended. */
   #ahead?: { balance: Balance; at: number };
 
-  constructor(address: Address, rules: Rules, outbox: Outbox, statement: Statement) {
+  constructor(address: Address, rules: Rules, outbox: Outbox, statement: Statement, signatures: Signatures) {
+    this.#signatures = signatures;
     this.#address = address;
     this.#rules = rules;
     this.#outbox = outbox;
@@ -119,13 +122,13 @@ export class View {
   /** Asks every gateway what the key has signed, from the slot `from` on and in closed lanes. */
   async look(client: Client, from: number): Promise<void> {
     // The next call may not be shown them, so running out of time must not make it forget them.
-    await client.locks(this.#address, from, (locks) => this.learn(locks));
+    await client.locks(this.#address, from, (_, locks) => this.learn(locks));
   }
 
   /** Takes what the network has shown into the outbox, so that no new payment can conflict with it. */
-  async learn(shown: Transfer[]): Promise<void> {
+  async learn(shown: SignedTransfer[]): Promise<void> {
     await this.#outbox.learn(shown);
-    for (const transfer of shown)
+    for (const { transfer } of shown)
       if (!upkeepOf(transfer) && !(await this.#outbox.claimAt(transfer.sequence)))
         await this.#outbox.claim(transfer);
   }
@@ -135,7 +138,7 @@ export class View {
     if (transfers.length === 0) return [];
     // An indexer's page may have shown a receipt that no gateway did.
     const receipts = await this.#statement.sent();
-    const known = await this.#outbox.known();
+    const known = await this.#outbox.sendable();
     const state = async (transfer: Transfer, claim?: Claim): Promise<Sent> => {
       const { sequence } = transfer;
       const receipt = receipts.get(sequence);
@@ -170,8 +173,9 @@ export class View {
     const verdict = claim.till ? sending(claim.till, Date.now() / 1000) : "send";
     const unwanted = (await this.#outbox.whyGivenUp(sequence)) ?? (verdict === "call_off" && "expired");
     const isHandedOver = await this.#outbox.isHandedOver(claim);
-    if (!unwanted && !isHandedOver && verdict === "send" && !(await this.#outbox.hasLapsed(sequence)))
-      return {};
+    const isLive =
+      !unwanted && !isHandedOver && verdict === "send" && !(await this.#outbox.hasLapsed(sequence));
+    if (isLive && (await this.#signatures.isGenuine(claim.transfer))) return {};
     return { pause: "unasked", ...(unwanted && { unwanted }), ...(isHandedOver && { isHandedOver }) };
   }
 

@@ -9,6 +9,7 @@ import { fileStore } from "../src/node.ts";
 import { Offline } from "../src/offline.ts";
 import { Outbox, type Store } from "../src/outbox.ts";
 import { Rules } from "../src/rules.ts";
+import { Signatures } from "../src/signatures.ts";
 import { Statement } from "../src/statement.ts";
 import { View } from "../src/view.ts";
 import { certify, gateway, Ledger } from "./support/fake.ts";
@@ -172,7 +173,13 @@ test("no order is signed offline that a closed lane may have paid (Z664)", async
   const { store, client } = await counter(t);
   const outbox = new Outbox(store, network.id, alice.address);
   const statement = new Statement(client, alice.address, store, outbox);
-  const view = new View(alice.address, new Rules(alice.address, 1n), outbox, statement);
+  const view = new View(
+    alice.address,
+    new Rules(alice.address, 1n),
+    outbox,
+    statement,
+    new Signatures(network, alice, outbox),
+  );
   const offline = new Offline(network, alice.address, store, outbox, statement, view);
   const wanted = { ...order(450), sender: alice.address, amount: "450" };
   const settle = (sequence: number) => outbox.close(certify({ ...wanted, amount: "1", sequence }));

@@ -8,7 +8,7 @@ import { Outbox } from "../src/outbox.ts";
 import { signTransfer } from "../src/transfer.ts";
 import { gateway, Ledger } from "./support/fake.ts";
 import { scratch } from "./support/harness.ts";
-import { amounts, order } from "./support/orders.ts";
+import { amounts, leave, order } from "./support/orders.ts";
 import { alice, network } from "./support/vectors.ts";
 
 // See `journal/bugs/Z267-a-repeat-skips-an-earlier-lock.md`.
@@ -19,7 +19,7 @@ test("repeating a payment also sends the lock before it", async (t) => {
   // As a call leaves them that was shown two locks, and then ran out of time.
   const outbox = new Outbox(store, network.id, alice.address);
   for (const number of [1, 2])
-    await outbox.claim({
+    await leave(outbox, {
       ...order(number),
       amount: `${number}`,
       sender: alice.address,
@@ -40,7 +40,7 @@ test("a later lock that cannot settle does not hold up that payment", async (t) 
   const url = await gateway(t, ledger);
   const outbox = new Outbox(store, network.id, alice.address);
   for (const [sequence, amount] of [1, 2, 3, 4].entries())
-    await outbox.claim({ ...order(amount), amount: `${amount}`, sender: alice.address, sequence });
+    await leave(outbox, { ...order(amount), amount: `${amount}`, sender: alice.address, sequence });
   ledger.on("settled", () => (ledger.stalled = ledger.receipts.length === 3));
 
   const wallet = new Wallet(new Client(network, [url], { timeoutMs: 120_000 }), alice, store);

@@ -22,7 +22,7 @@ import { PATIENCE_MS } from "../src/rules.ts";
 import { sleep } from "../src/time.ts";
 import { gateway, Ledger } from "./support/fake.ts";
 import { forward, scratch, serve, shop } from "./support/harness.ts";
-import { order } from "./support/orders.ts";
+import { leave, order } from "./support/orders.ts";
 import { alice, carol, key, network } from "./support/vectors.ts";
 
 const transfer = { ...order(450), amount: "450", sender: alice.address, sequence: 0 };
@@ -140,7 +140,7 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
 
   test("is not sent by another call when its own was killed (F23)", async (t) => {
     const { ledger, outbox, open, received } = await scene(t);
-    await outbox.claim(transfer, { till: { unaskedUntil: Date.now() / 1000 + 4 } });
+    await leave(outbox, transfer, { unaskedUntil: Date.now() / 1000 + 4 });
     await open().refresh();
     await assert.rejects(open().pay(order(7)), { code: "blocked" });
     assert.equal(ledger.seen.size, 0);
@@ -152,7 +152,7 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
     const { ledger, outbox, open, lose, received } = await scene(t);
     await lose((wallet) => wallet.pay(order(450)));
     const later = { ...transfer, sequence: 1, amount: "7" };
-    await outbox.claim(later);
+    await leave(outbox, later);
     await assert.rejects(open().cancel(later), { code: "pending", message: /earlier payment of 4\.50/ });
     assert.equal(ledger.seen.size, 0);
     for (const it of [transfer, later]) assert.equal((await open().cancel(it)).state, "cancelled");

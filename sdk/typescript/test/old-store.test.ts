@@ -35,6 +35,8 @@ test("its payments keep their states, its pending one is finished, and none is p
   ledger.receipts.push(...(await wallet.statement.receipts()).reverse());
   assert.deepEqual(amounts(ledger), [1, 7, 9]);
 
+  await assert.rejects(wallet.pay(order(4)), { code: "blocked", message: /an earlier release left it/ });
+  await wallet.resend((await wallet.history()).find(({ state }) => state === "pending")!.transfer);
   for (const number of [4, 1, 3, 7]) await wallet.pay(order(number));
   assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 7, 9, 3, 4], 0]);
 });
@@ -59,7 +61,7 @@ test("its links are paid once, and its pending one learns its shop from the link
 test("what it cancelled may have been a deposit, so one more like it is not said to have paid it (Z1267)", async (t) => {
   const { ledger, wallet } = await open(t, "619b9194");
   ledger.receipts.push(...(await wallet.statement.receipts()).reverse());
-  await wallet.sync();
+  await wallet.pay(order(3));
   await wallet.pay({ ...order(2), again: true });
   const cancelled = (await wallet.history()).find(({ state }) => state === "cancelled")!;
   assert.equal("order" in cancelled && cancelled.order, "unsure");

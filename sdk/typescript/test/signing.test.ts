@@ -6,8 +6,9 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
-import { Client, Key, NO_REFERENCE, Wallet, type OutsideSigner } from "../src/index.ts";
+import { Client, Key, NO_REFERENCE, signTransfer, Wallet, type OutsideSigner } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
+import { ANY_CALL } from "../src/outbox.ts";
 import { Signing } from "../src/signing.ts";
 import { gateway, Ledger } from "./support/fake.ts";
 import { DEAD, scratch } from "./support/harness.ts";
@@ -48,7 +49,8 @@ for (const [name, fault] of Object.entries(faults))
     const asked: string[] = [];
     await assert.rejects(open(device(asked, fault)).pay(order(1)), { code: "pending" });
     assert.deepEqual(amounts(ledger), []);
-    await open(device(asked)).pay(order(2));
+    await assert.rejects(open(device(asked)).pay(order(2)), { code: "blocked" });
+    for (const number of [1, 2]) await open(device(asked)).pay(order(number));
     assert.deepEqual(asked, ["0:1", "0:1", "1:2"]);
     assert.deepEqual(amounts(ledger), [1, 2]);
   });
@@ -89,10 +91,42 @@ test("signatures that vary are all of one transfer", async () => {
   assert.deepEqual(first.transfer, second.transfer);
 });
 
-test("expected to fail: a claim that was planted in the store is not signed (F28)", async (t) => {
-  const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
-  await store.create(`${network.id}/${alice.address}/transfers`, "0", { ...transfer, amount: "9" });
-  const client = new Client(network, [await gateway(t, ledger)], { timeoutMs: 120_000 });
-  await new Wallet(client, device([]), store).sync().catch(() => {});
-  assert.throws(() => assert.deepEqual(amounts(ledger), [], "it was signed"), /it was signed/);
+const planted = { ...transfer, amount: "9" };
+const wrong = signTransfer(network, alice, transfer).signature;
+const plantings: [string, string, unknown][] = [
+  ["a claim", "transfers", planted],
+  [
+    "a claim with another's signature",
+    "transfers",
+    { ...planted, till: { unaskedUntil: ANY_CALL, signature: wrong } },
+  ],
+  ["what the network once showed", "shown", [planted]],
+  ["what it showed with a signature", "shown-signed", [{ transfer: planted, signature: wrong }]],
+  ["a call-off", "upkeep", planted],
+];
+for (const [name, folder, value] of plantings)
+  test(`a payment that was planted in the store is not signed (F28): ${name}`, async (t) => {
+    for (const key of [alice, device([])]) {
+      const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
+      await store.create(`${network.id}/${alice.address}/${folder}`, "0", value);
+      const client = new Client(network, [await gateway(t, ledger)], { timeoutMs: 120_000 });
+      const wallet = new Wallet(client, key, store);
+      await Promise.allSettled([wallet.sync(), wallet.pay(order(2))]);
+      assert.ok([...ledger.seen.values()].every(({ transfer }) => transfer.amount !== "9"));
+      if (folder !== "transfers") continue;
+
+      assert.deepEqual(await wallet.history(), [{ state: "pending", transfer: planted, pause: "unasked" }]);
+      assert.equal((await wallet.cancel(planted)).state, "cancelled");
+      await wallet.pay(order(2));
+      assert.deepEqual(amounts(ledger), [1, 2]);
+    }
+  });
+
+test("what an outside signer has signed is finished after a restart, with no prompt", async (t) => {
+  const { ledger, open } = await setUp(t);
+  const asked: string[] = [];
+  t.mock.method(ledger, "submit").mock.mockImplementationOnce(() => "invalid");
+  await assert.rejects(open(device(asked)).pay(order(1)), { code: "pending" });
+  await open(device(asked)).sync();
+  assert.deepEqual([asked, amounts(ledger)], [["0:1"], [1]]);
 });

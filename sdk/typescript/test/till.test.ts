@@ -8,7 +8,7 @@ import { fileStore } from "../src/node.ts";
 import { Outbox } from "../src/outbox.ts";
 import { certify, gateway, inOrderFor, Ledger } from "./support/fake.ts";
 import { forward, scratch, serve, shop } from "./support/harness.ts";
-import { amounts, order } from "./support/orders.ts";
+import { amounts, leave, order } from "./support/orders.ts";
 import { alice, carol, key, network } from "./support/vectors.ts";
 
 const PATIENT = { timeoutMs: 120_000 };
@@ -18,7 +18,7 @@ const transfer = { ...order(450), amount: "450", sender: alice.address, sequence
 async function timedOut(t: TestContext, expires?: number) {
   const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
   const url = await gateway(t, ledger);
-  await new Outbox(store, network.id, alice.address).claim(transfer, { till: { unaskedUntil: 1, expires } });
+  await leave(new Outbox(store, network.id, alice.address), transfer, { unaskedUntil: 1, expires });
   return { ledger, store, open: () => new Wallet(new Client(network, [url], PATIENT), alice, store) };
 }
 const states = async (wallet: Wallet) => (await wallet.history()).map(({ state }) => state);
