@@ -112,7 +112,7 @@ export class Till {
   }
 
   async #confirm(signed: SignedTransfer): Promise<Receipt> {
-    const receipt = await this.#client.submit(signed).catch((cause) => {
+    const receipt = await this.#client.decide(signed).catch((cause) => {
       const isOpen = hasCode(cause, "pending", "contested", "receipt_expired");
       throw isOpen ? new LanternError(cause.code, { message: UNCONFIRMED, cause }) : cause;
     });
