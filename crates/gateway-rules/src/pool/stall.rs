@@ -98,11 +98,8 @@ impl Stall {
 
         let could_be_locked = failed.unrefused_until >= first.sendings.batched;
         match self.read.filter(|(read, _)| read.account == account) {
-            Some((_, Some(ended))) if ended <= sent => {
-                if !could_be_locked {
-                    return Next::LetGo(code.into());
-                }
-            }
+            Some((_, Some(ended))) if ended <= sent && could_be_locked => {}
+            Some((_, Some(ended))) if ended <= sent => return Next::LetGo(code.into()),
             Some(_) if may_wait => return Next::Retry,
             None if may_wait && !could_be_locked => {
                 let read = FundsRead {
