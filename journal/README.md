@@ -159,6 +159,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Rosters](decisions/rosters.md) | Operators switch on a version, or move a validator, by ballots that no payment waits for. | Holds |
 | [Key handover](decisions/key-handover.md) | A roster gives up to `f` seats to new keys. It is built, but failed its attack. | Left out |
 | [A wallet that thaws](decisions/a-wallet-that-thaws.md) | When a wallet opens a lane, what it holds, and how it calls a payment off. | Holds |
+| [Validators know what they hold](decisions/validators-know-what-they-hold.md) | Gateways and wallets stop guessing what is locked, so a cancel neither pays nor jams. | Holds |
 | [Shipping it](decisions/releases.md) | Read first, write later: how a format changes while the network runs. The package, and what following the guides found. | Holds |
 | [The bytes of lives and lineups](decisions/lineup-formats.md) | The lineup of all zeros keeps the old bytes, and any other goes behind a mark. Five ways to carry one. | Holds |
 | [Short receipts](decisions/short-receipts.md) | BLS shares on demand, only for what has settled, with keys that nobody has agreed on. | Holds |

@@ -1,6 +1,6 @@
 # Validators know what they hold
 
-> 2027-01-10, after `806db036`. A model did this work.
+> 2027-01-10, `806db036`. **Holds.** A model did this work.
 
 ## The problem
 
