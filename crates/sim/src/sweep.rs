@@ -114,6 +114,8 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
             Event::DoubtLasts => options.reboots,
             // No operator here has an old key file. `tests/traps/tenures.rs` plays those that have.
             Event::Barred | Event::CopyMayRun | Event::GaveWay => false,
+            // Nor does one bring back a store from before an accepted loss. `tests/traps/forks.rs` does.
+            Event::Forked => false,
             Event::Blocked => options.lanes,
             Event::ImpossibleOpening => false,
             _ => true,

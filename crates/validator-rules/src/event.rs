@@ -81,6 +81,8 @@ pub enum Event {
     Installed,
     /// It fetched one that its ledger held already, and so only moved its snapshot.
     Rebased,
+    /// It fetched one that lacks transfers of its own checkpoint, and refused it.
+    Forked,
 }
 
 impl Event {

@@ -10,7 +10,7 @@
 //! is shown late earns nothing by that. If an honest peer can serve its own in a time `T`, each other costs about `4T` at most.
 
 use crate::{follow::Follower, replica::Replica, tuning::checkpoint::FIRST_TRY};
-use lantern_protocol::{Checkpoint, ValidatorId};
+use lantern_protocol::{Checkpoint, Digest, ValidatorId};
 use lantern_safety::{Duration, Instant};
 use std::collections::BTreeSet;
 
@@ -36,6 +36,7 @@ pub(super) fn newest_backed<'a>(
     tries: &Tries,
 ) -> Option<&'a Checkpoint> {
     let mut newer: Vec<_> = on_show(replica, follower).map(|(_, shown)| shown).collect();
+    newer.retain(|shown| !tries.has_refused(shown));
     newer.sort_by_key(|shown| transfers(shown));
 
     let mut groups = newer.chunk_by(|a, b| transfers(a) == transfers(b));
@@ -72,9 +73,27 @@ pub(super) struct Tries {
     length: Duration,
     /// The checkpoints whose backing has lapsed, by their transfers.
     lapsed: BTreeSet<u64>,
+    /// The checkpoints that did not contain ours, by their manifests. Nor will they contain any later one.
+    refused: BTreeSet<Digest>,
 }
 
 impl Tries {
+    /// Our snapshot has moved.
+    pub fn begin_again(&mut self) {
+        *self = Self {
+            refused: std::mem::take(&mut self.refused),
+            ..Self::default()
+        };
+    }
+
+    pub fn refuse(&mut self, checkpoint: &Checkpoint) {
+        self.refused.insert(checkpoint.claim.state.manifest);
+    }
+
+    pub fn has_refused(&self, checkpoint: &Checkpoint) -> bool {
+        self.refused.contains(&checkpoint.claim.state.manifest)
+    }
+
     /// The next try, at one of the checkpoints that are `wanted`. The newest comes first in its round.
     pub fn next<'a>(
         &mut self,

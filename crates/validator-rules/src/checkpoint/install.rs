@@ -1,6 +1,7 @@
 //! Installing a peer's checkpoint: when to download one, and what to do once it has come.
 //!
-//! Only a checkpoint with more transfers than our own is installed. Checkpoints form a chain, so it contains ours.
+//! Only a checkpoint with more transfers than our own is installed. Checkpoints form a chain, so it contains ours. One that does
+//! not is from before an accepted loss, and is refused.
 //! Whatever of the log goes beyond it is then replayed on top, so no lock and no settled transfer is lost. We vote until
 //! that moment, and again straight after. If the ledger already holds the whole checkpoint, we only prune the log.
 
@@ -154,7 +155,7 @@ impl Checkpoints {
             return None;
         }
         let wanted: Vec<_> = on_show(replica, follower)
-            .filter(|(_, shown)| is_wanted(shown))
+            .filter(|(_, shown)| !self.tries.has_refused(shown) && is_wanted(shown))
             .collect();
         let (checkpoint, next) = self.tries.next(replica.now().steady, &wanted)?;
         Some(Download::new(replica, checkpoint.clone(), Some(next)))
@@ -271,6 +272,7 @@ impl Checkpoints {
         let reconciler = Reconciler::new(
             replica.hasher().clone(),
             manifest,
+            (replica.snapshot()).map(|ours| ours.checkpoint.claim.state.manifest),
             from.0..until.0,
             self.backfill.is_some(),
         );
@@ -301,11 +303,19 @@ impl Checkpoints {
                     self.install(replica, net, follower, covered, is_held)
                 }
             }
-            Reconciled::Lost => {
-                self.download = None;
-                self.backfill = self.backfill.take().map(|_| Backfill::default());
+            Reconciled::Lost => self.drop_download(),
+            Reconciled::Forked => {
+                let download = self.download.as_ref().expect("a complete download is kept");
+                self.tries.refuse(&download.checkpoint);
+                replica.count(Event::Forked);
+                self.drop_download();
             }
         }
+    }
+
+    fn drop_download(&mut self) {
+        self.download = None;
+        self.backfill = self.backfill.take().map(|_| Backfill::default());
     }
 
     /// Moves the snapshot to the downloaded checkpoint, which holds all of the log before `covered`.

@@ -361,7 +361,7 @@ impl Checkpoints {
     pub fn on_adopted(&mut self, replica: &mut Replica, snapshot: Snapshot) {
         self.stage = Stage::Idle;
         self.requests.on_checkpoint(replica);
-        self.tries = Tries::default();
+        self.tries.begin_again();
         replica.set_snapshot(snapshot);
     }
 }

@@ -4,6 +4,7 @@ mod build;
 mod lookup;
 mod reconcile;
 mod shards;
+mod state_rows;
 
 pub(super) use build::{Builder, Built, Hint, Slice};
 pub(super) use lookup::{Lookup, Stretch};

@@ -5,23 +5,28 @@
 //!
 //! The ledger moves on meanwhile, and that is safe. It only grows, so what it held once it holds still. And
 //! only entries that had wholly settled before the comparison began are read, so it saw all their transfers.
+//!
+//! Our own checkpoint is compared with it too. An accepted loss breaks the chain, and a checkpoint of the history that was
+//! given up would reverse all that has settled since.
 
-use super::shards::{in_order, side_by_side};
+use super::{
+    shards::{in_order, side_by_side},
+    state_rows::StateRows,
+};
 use crate::{
     disk::{Disk, read_entry},
-    tuning::jobs::{RECORDS_PER_JOB, SIDE_BY_SIDE},
+    tuning::jobs::RECORDS_PER_JOB,
 };
-use lantern_protocol::{Account, Address, Digest, Entry, Manifest, Network, decode, decode_chunk};
+use lantern_protocol::{Account, Address, Digest, Entry, Network};
 use lantern_safety::{Hasher, LentShard, LogIndex, Map, SHARDS, shard_of};
-use std::{collections::VecDeque, ops::Range};
+use std::ops::Range;
 
 #[derive(Debug)]
 pub(crate) struct Reconciler {
     hasher: Hasher,
-    manifest: Digest,
-    /// The chunks that are yet to be read, and those that have been read and not wholly compared.
-    chunks: Option<VecDeque<Digest>>,
-    theirs: Vec<Vec<Account>>,
+    theirs: StateRows,
+    /// Our own checkpoint, unless we have none or it is damaged.
+    snapshot: Option<StateRows>,
     /// For each shard compared so far: the checkpoint's next sequence, of each account that is beyond it. The
     /// key is a hash, to save memory. Of two that collide the lower is kept, which only keeps more log.
     beyond: Vec<Map<u64, u64>>,
@@ -51,16 +56,23 @@ pub(crate) enum Reconciled {
     },
     /// A blob was damaged since it was stored.
     Lost,
+    /// It lacks transfers that our own checkpoint has.
+    Forked,
 }
 
 impl Reconciler {
     /// Compares the `records`, which must be durable and have nothing parked, against the state with `manifest`.
-    pub fn new(hasher: Hasher, manifest: Digest, records: Range<u64>, is_archive: bool) -> Self {
+    pub fn new(
+        hasher: Hasher,
+        manifest: Digest,
+        snapshot: Option<Digest>,
+        records: Range<u64>,
+        is_archive: bool,
+    ) -> Self {
         Self {
             hasher,
-            manifest,
-            chunks: None,
-            theirs: Vec::new(),
+            theirs: StateRows::new(manifest),
+            snapshot: snapshot.map(StateRows::new),
             beyond: Vec::new(),
             is_held: true,
             ahead: is_archive.then(Vec::new),
@@ -80,9 +92,7 @@ impl Reconciler {
         disk: &dyn Disk,
     ) -> Reconciled {
         if self.next_shard() < SHARDS {
-            return self
-                .compare(&ours, disk)
-                .map_or(Reconciled::Lost, |()| Reconciled::Partly(self));
+            return self.compare(&ours, disk);
         }
 
         // A record that cannot be read is kept, as one that goes beyond the checkpoint would be.
@@ -113,20 +123,18 @@ impl Reconciler {
         }
     }
 
-    fn compare(&mut self, ours: &[LentShard], disk: &dyn Disk) -> Option<()> {
-        if self.chunks.is_none() {
-            self.chunks = Some(decode::<Manifest>(&disk.blob(&self.manifest)?).ok()?.into());
+    fn compare(mut self: Box<Self>, ours: &[LentShard], disk: &dyn Disk) -> Reconciled {
+        let (start, end) = (self.next_shard(), self.next_shard() + ours.len());
+        if self.theirs.read_to(end, disk).is_none() {
+            return Reconciled::Lost;
         }
-        let (start, unread) = (self.next_shard(), self.chunks.as_mut()?);
-        let goes_on = |chunk: &Vec<Account>| {
-            (chunk.last()).is_some_and(|last| shard_of(&last.address) >= start + ours.len())
-        };
-        while !unread.is_empty() && !self.theirs.last().is_some_and(goes_on) {
-            let names = Vec::from_iter(unread.drain(..unread.len().min(SIDE_BY_SIDE)));
-            let read = |nth, disk: &dyn Disk| decode_chunk(&disk.blob(&names[nth])?).ok();
-            for chunk in side_by_side(disk, names.len(), read) {
-                self.theirs.push(chunk?);
+        // Installing is how a damaged checkpoint is replaced, so that must not stand in its way.
+        (self.snapshot).take_if(|snapshot| snapshot.read_to(end, disk).is_none());
+        if let Some(snapshot) = &mut self.snapshot {
+            if !(start..end).all(|shard| self.theirs.extends(snapshot, shard)) {
+                return Reconciled::Forked;
             }
+            snapshot.forget_before(end);
         }
 
         for shard in side_by_side(disk, ours.len(), |nth, _| {
@@ -138,17 +146,12 @@ impl Reconciler {
                 ahead.extend(shard.ahead);
             }
         }
-        self.theirs.retain(goes_on);
-        Some(())
+        self.theirs.forget_before(end);
+        Reconciled::Partly(self)
     }
 
     fn compare_shard(&self, shard: usize, ours: &LentShard) -> Difference {
-        let in_shard = self.theirs.iter().flat_map(|chunk| {
-            let [from, until] = [shard, shard + 1]
-                .map(|shard| chunk.partition_point(|row| shard_of(&row.address) < shard));
-            &chunk[from..until]
-        });
-        let mut theirs = in_shard.peekable();
+        let mut theirs = self.theirs.of(shard).peekable();
         let (mut beyond, mut is_held, mut ahead) =
             (Map::with_hasher(self.hasher.clone()), true, Vec::new());
         let mut note_ahead = |theirs: &Account| {
