@@ -34,7 +34,9 @@ def play(script: Path) -> tuple[str, str]:
         # Some servers run as another user.
         os.chmod(scratch, 0o1777)
         command = ["timeout", "--signal=KILL", str(LIMIT_S), *APART, INTERPRETERS[script.suffix], str(script)]
-        status = subprocess.call(command, env=os.environ | {"TMPDIR": scratch}, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        paths = os.pathsep.join(filter(None, [str(HERE / "startup"), os.environ.get("PYTHONPATH")]))
+        environment = os.environ | {"TMPDIR": scratch, "PYTHONPATH": paths}
+        status = subprocess.call(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         log.seek(0)
         return VERDICTS.get(status, "could not run"), log.read()
 
