@@ -45,9 +45,56 @@ impl FromStr for Servers {
         if hosts.contains(',') && hosts.split(',').any(str::is_empty) {
             return Err(unusable("the URL lists an empty host"));
         }
-        let host = |host| Host::parse(&format!("postgres://{user}{host}{tail}"));
-        Ok(Self(hosts.split(',').map(host).collect::<Result<_, _>>()?))
+        let mut urls = Vec::new();
+        for tail in one_for_each_host(tail)? {
+            urls.extend(hosts.split(',').map(|host| match host {
+                // A web URL cannot have a user and no host.
+                "" if !user.is_empty() => format!("postgres://{}", with_user(&tail, user)),
+                _ => format!("postgres://{user}{host}{tail}"),
+            }));
+        }
+        let hosts = urls.iter().map(|url| Host::parse(url));
+        Ok(Self(hosts.collect::<Result<_, _>>()?))
     }
+}
+
+/// A URL's `tail`, with its `NAME:PASSWORD@` as the first settings.
+fn with_user(tail: &str, user: &str) -> String {
+    let user = user[..user.len() - 1]
+        .replace('&', "%26")
+        .replace('=', "%3D");
+    let (path, query) = tail.split_once('?').unwrap_or((tail, ""));
+    let settings = format!("user={}&{query}", user.replacen(':', "&password=", 1));
+    format!("{path}?{}", settings.trim_end_matches('&'))
+}
+
+/// A URL's `tail` for each server in its settings, which may list them as in `host=a,b&port=1,2`. One port is for all.
+fn one_for_each_host(tail: &str) -> Result<Vec<String>, Error> {
+    let Some((path, query)) = tail.split_once('?') else {
+        return Ok(vec![tail.into()]);
+    };
+    let lists = query
+        .split('&')
+        .map(|setting| match setting.split_once('=') {
+            Some((name @ ("host" | "hostaddr" | "port"), values)) if values.contains(',') => {
+                Vec::from_iter(values.split(',').map(|it| format!("{name}={it}")))
+            }
+            _ => vec![setting.to_owned()],
+        });
+    let lists = Vec::from_iter(lists);
+    let count = lists.iter().map(Vec::len).max().unwrap_or(1);
+    let is_whole = |list: &Vec<String>| match &list[..] {
+        [one] => count == 1 || !one.starts_with("host"),
+        _ => list.len() == count && list.iter().all(|it| !it.ends_with('=')),
+    };
+    let has_hosts = count == 1 || lists.iter().any(|it| it[0].starts_with("host"));
+    if !has_hosts || !lists.iter().all(is_whole) {
+        return Err(unusable("the lists of hosts and ports do not match"));
+    }
+    Ok(Vec::from_iter((0..count).map(|nth| {
+        let settings = Vec::from_iter(lists.iter().map(|it| &*it[nth % it.len()]));
+        format!("{path}?{}", settings.join("&"))
+    })))
 }
 
 impl Host {
@@ -204,5 +251,30 @@ mod tests {
         assert!(matches!(mode("?sslmode=require"), PgSslMode::VerifyFull));
         let with_root = mode("?sslmode=require&sslrootcert=ca.pem");
         assert!(matches!(with_root, PgSslMode::VerifyCa));
+    }
+}
+
+/// Bug Z3114.
+#[test]
+fn the_settings_may_name_the_hosts_as_for_psql() {
+    let name = |url: &str| url.parse::<Servers>().ok().map(|it| it.name());
+    for (url, same) in [
+        (
+            "postgres://u:p&w@/d?host=/run/pg",
+            "postgres:///d?host=/run/pg",
+        ),
+        ("postgres://u@/d?host=a,b&port=1,2", "postgres://a:1,b:2/d"),
+        ("postgres:///d?host=a,b&port=1", "postgres://a:1,b:1/d"),
+    ] {
+        assert_eq!(name(url), Some(name(same).unwrap()), "{url}");
+    }
+    assert_eq!(with_user("/d", "u:p&w@"), "/d?user=u&password=p%26w");
+    for lists in [
+        "host=a,b&port=1,2,3",
+        "host=a,",
+        "port=1,2",
+        "host=a&port=1,2",
+    ] {
+        assert_eq!(name(&format!("postgres:///d?{lists}")), None, "{lists}");
     }
 }
