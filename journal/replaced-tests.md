@@ -1732,3 +1732,13 @@ These tested what was deleted. Nothing that a supported release sends or stores 
 
 - Two tests in `old-store.test.ts`, and `a slot stays taken when its signer …`, demanded that another call sign a claim which has no signature. That is F28. They now demand `blocked`, or ask for that payment, and then what they did before.
 - Tests that staged a pending payment now store its signature too, as the wallet does.
+## Safe defaults, and key files from before 0.2.0
+
+- `on_a_real_network_init_needs_an_anchor…` demanded that settings with no `anchor` start (Z3301). It now demands a refusal. `…what_becomes_of_receipts` started on a vault that was not there (Z3110), and now demands a refusal first. Their helper `make_real` replaces all four keys.
+- In `anchor/tables.rs`, four tests started a key file of `619b9194`, which Z2271 shows to be unsafe.
+  - `a_key_and_a_table_from_before_ids…` and `an_older_builds_key_file_outlives_its_disk…` became `a_key_file_from_before_ids_runs_only…`. It demands the refusal, and then that the key, enrolled again, outlives its row and its disk.
+  - `two_tables_with_no_id…` is deleted: only a process that ran on such a file could change tables.
+  - `an_enrolled_key_neither_makes…` expects the new refusal for that file's start. Its commands are checked as before.
+  - `a_dump_from_before_setup…` dates its key file first.
+- `recover_refuses_a_store_that_has_recovered_on_a_bare_mount_point` was expected to fail, and had no volume, so its store could not be told from one after a lost disk. `no_command_makes_or_marks…` has one.
+- `on_a_real_network_a_service_with_a_key…` gives `--public-url`. The tests of vouches, the Go check and the lab's scenarios turn vouches on, to keep their workloads.

@@ -1,6 +1,6 @@
 # O19: `lantern recover` succeeded when the volume was not mounted
 
-> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
 ## How it showed
 
@@ -16,20 +16,13 @@ It refuses a store that began empty and has never voted, since there it would ch
 
 The unit does not start until any volume that `/etc/fstab` names for the store is mounted.
 
-If that store has finished its recovery, `recover` still marks it. It is then just like one that replaced a lost disk, and whose backup has been restored. The witness exposes the older store if it is mounted before the next reboot.
-
-## An argument that the rest is a limit
-
-Take two machines. On the first, a store began empty on a bare mount point, recovered, and was stopped. On the second, a store began empty at the same path after a lost disk, recovered, and was stopped. A snapshot of that machine was taken, it voted again, and it was then put back to the snapshot.
-The two now have the same store, witness and settings. On the second, `recover` must mark the store, with no peer in reach, or the validator may vote twice. So it must on the first.
-That holds if nothing on the machine names the volume. If `/etc/fstab` does, the unit never makes that store.
+A store that had finished its recovery there was still marked. We argued that it cannot be told from one that replaced a lost disk. A model that [checked that](../runs/checking-the-proofs.md) saw that this holds only because nothing outside the store names the volume.
+So `lantern init` now names it in the key file, and no command runs while the store is under that path and nothing is mounted there.
 
 ## What it cost
 
-Nothing.
+A key from 0.2.0 needs the line added by hand, and a read-only key file gets only a warning. A bind mount from the same file system is not noticed.
 
 ## Tests
 
-`recover_refuses_the_store_that_a_start_made_on_a_bare_mount_point`. `recover_refuses_a_store_that_has_recovered_on_a_bare_mount_point` is expected to fail.
-
-A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the two machines are alike only because `lantern init` does not note, outside the store, that this was on a volume of its own.
+`recover_refuses_the_store_that_a_start_made_on_a_bare_mount_point` and `no_command_makes_or_marks_a_store_where_its_volume_is_not_mounted`.

@@ -465,7 +465,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [O16](O16-lantern-trust-says-that-the-next.md) | 2 | `lantern trust` says that the next start counts the disk, and it does not | Fixed |
 | [O17](O17-the-guide-destroyed-a-passphrase.md) | 1 | A guide's block destroyed a key's passphrase | Fixed |
 | [O18](O18-recover-empties-a-backup.md) | 1 | `lantern recover` emptied a restored backup | Fixed |
-| [O19](O19-recover-on-a-bare-mount-point.md) | 2 | `lantern recover` succeeded when the volume was not mounted | Partly fixed |
+| [O19](O19-recover-on-a-bare-mount-point.md) | 2 | `lantern recover` succeeded when the volume was not mounted | Fixed |
 | [O20](O20-lantern-status-says-4-of-4.md) | 2 | `lantern status` says "4 of 4 validators vote" when none can | Fixed |
 | [O21](O21-after-leaving-its-anchor-a-validator.md) | 2 | After leaving its anchor, a validator with an older disk exits, even after `lantern recover` | Fixed |
 | [O22](O22-a-silent-hole-in-a-vault.md) | 2 | On a quiet network, a validator did not say that its vault lacked receipts | Fixed |
@@ -854,6 +854,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2271](Z2271-a-key-file-whose-anchor-was-left-on.md) | 1 | A key file whose anchor was left on `619b9194` can vote after the upgrade. With one liar, a slot gets two receipts | Open |
 | [Z2280](Z2280-after-an-accepted-loss-whose-slot-is-spent.md) | 2 | After an accepted loss whose slot is spent again, a shop's later invoices are held, and never expire | Fixed |
 | [Z2281](Z2281-refund-late-never-refunds-an-invoice-that-was.md) | 3 | `refund_late` never refunds an invoice that was cancelled during an outage | Fixed |
+| [Z2141](Z2141-after-an-accepted-loss-one-store-from-before.md) | 1 | After an accepted loss, one store from before it reverses later payments at every validator | Closed on real networks |
+| [Z2270](Z2270-a-stale-row-lets-anchor-enrol-skip-its.md) | 1 | A stale row lets `anchor enrol` skip its check. With one liar, a slot gets two receipts | Fixed |
+| [Z2271](Z2271-a-key-file-whose-anchor-was-left-on.md) | 1 | A key file whose anchor was left on `619b9194` can vote after the upgrade. With one liar, a slot gets two receipts | Fixed |
+| [Z2280](Z2280-after-an-accepted-loss-whose-slot-is-spent.md) | 2 | After an accepted loss whose slot is spent again, a shop's later invoices are held, and never expire | Open |
+| [Z2281](Z2281-refund-late-never-refunds-an-invoice-that-was.md) | 3 | `refund_late` never refunds an invoice that was cancelled during an outage | Open |
 | [Z2282](Z2282-a-payout-file-is-refused-if-its-title.md) | 3 | A payout file is refused if its title seems to name other money, as "Balances in March" does | Fixed |
 | [Z3101](Z3101-a-spare-cell-changes-the-amount.md) | 1 | A payout that says `cents` in a spare column pays a hundred times too much | Fixed |
 | [Z2123](Z2123-with-little-spare-processor-time-lantern-finish-on.md) | 2 | With little spare processor time, `lantern finish` on thousands of beaten rows stalls its gateway for a minute | Open |
@@ -876,3 +881,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3001, Z3002, Z3401](Z3001-a-cancel-jams-or-pays.md) | 1 | After an outage, `cancel` never ends, or sends the payment | Fixed |
 | [Z3005](Z3005-a-gap-stays-pending.md) | 3 | After one cut, a gateway never says why a transfer waits | Fixed |
 | [Z3205](Z3205-submit-gives-anothers-receipt.md) | 2 | `Client.submit` resolves with another transfer's receipt | Fixed |
+| [Z3301 to Z3306, Z3311 to Z3313, Z3315](Z3301-a-setting-left-out-chooses-the-risk.md) | 2 | A setting that is left out chooses the unsafe way | Fixed |
+| [Z3104, Z3110](Z3104-anything-else-becomes-a-path.md) | 2 | Whatever is no known URL becomes a path | Fixed |
+| [Z3111](Z3111-answers-may-be-cached.md) | 2 | The gateway's answers do not forbid caching | Fixed |
+| [Z3109](Z3109-proxy-variables.md) | 3 | Proxy variables are obeyed where they harm, and ignored where they are needed | Partly fixed |
+| [Z3114](Z3114-two-more-urls.md) | 3 | Two more URLs work only in `psql` | Partly fixed |

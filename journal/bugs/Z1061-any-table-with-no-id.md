@@ -21,3 +21,5 @@ If a table with no id is emptied, even a running validator waits for `lantern an
 ## Tests
 
 `two_tables_with_no_id_do_not_pass_for_each_other` in `crates/cli/tests/anchor/tables.rs`.
+
+Since [Z2271](Z2271-a-key-file-whose-anchor-was-left-on.md), such a key file does not start, and that test is gone.

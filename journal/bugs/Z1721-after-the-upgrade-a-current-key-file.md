@@ -23,3 +23,5 @@ One more request at each load, for such a key. One that loses its disk before it
 ## Tests
 
 `an_older_builds_key_file_outlives_its_disk…` in `cli/tests/anchor/tables.rs`.
+
+Since [Z2271](Z2271-a-key-file-whose-anchor-was-left-on.md), such a key file does not start, and that test is gone.

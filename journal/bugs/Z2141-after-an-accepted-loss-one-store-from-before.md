@@ -1,6 +1,6 @@
 # Z2141: After an accepted loss, one store from before it reverses later payments at every validator
 
-> 2027-01-09, `aade21d3`. Rank 1. **Open.**
+> 2027-01-09, `aade21d3`. Rank 1. **Closed on real networks,** unless an earlier release has accepted a loss there.
 
 A model found it, as a tester of real processes.
 
@@ -8,4 +8,13 @@ A model found it, as a tester of real processes.
 
 **The cause.** A checkpoint with more transfers is taken to contain ours, but an accepted loss forks the chain.
 
-[A partial fix](Z2141-partial-fix.patch) refuses a checkpoint in which any sender is behind. It has had neither CI nor a tester, and is not applied. [Its script](../../check/open-bugs/validators/z2141_an_old_store_reverses_new_payments.py) is run by hand. CI has no test of it.
+**The fix** has two parts.
+
+1. A validator refuses a checkpoint in which any sender is behind its own checkpoint. That stops the tester's story, but is not enough. The old history may be ahead for every sender, the new one may have no checkpoint yet, and the old store still answers.
+2. So a real network does not fork. `recover --accept-loss` refuses unless `n − q + 1` peers vote, where `q` is a quorum. Every checkpoint was signed by one of those, whose store is whole, and the doubt that follows takes on all that they hold. A liar among them can still hide one, as it can hide a payment: that is more than `f` faults.
+
+**What we rejected.** Refusing the command always would end a network of four for two damaged logs. Judging by a checkpoint's time fails once a fast clock has dated one.
+
+**What it cost.** A real network that loses more than `2f` disks at once cannot go on, even from backups. No command founds a new one from a store.
+
+**Tests.** `sim/tests/traps/forks.rs`, whose last test is expected to fail; `a_real_network_accepts_no_loss…` in `cli/tests/anchor/operating.rs`; a planted bug.

@@ -2,7 +2,7 @@
 
 use crate::{options::FolderOptions, output::Output};
 use anyhow::Result;
-use lantern_indexer::{Config, Database, Server, VaultAddress};
+use lantern_indexer::{Config, Database, Server, VaultAddress, VaultError};
 use serde_json::json;
 use std::{
     net::{IpAddr, SocketAddr},
@@ -51,6 +51,14 @@ pub struct Args {
 pub async fn run(args: Args, out: Output) -> Result<()> {
     // This has the friendlier message for a folder that is missing.
     args.folder.load()?;
+    for error in (args.vault.iter().map(|it| it.check_is_there(None))).filter_map(Result::err) {
+        // A vault that is away must not stop the history. But only a whole path is surely no bucket's name.
+        anyhow::ensure!(
+            matches!(&error, VaultError::Absent(it) if it.is_absolute()),
+            error
+        );
+        tracing::warn!("{error}");
+    }
     let database = if args.clickhouse.is_empty() {
         Database::Sqlite(args.data)
     } else {

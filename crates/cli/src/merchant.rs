@@ -9,7 +9,7 @@ use crate::{
 };
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Client, KeyFile, Wallet};
-use lantern_merchant::{ApiKey, Config, Credited, Endpoint, Enrolment, Merchant, Scope};
+use lantern_merchant::{Amount, ApiKey, Config, Credited, Endpoint, Enrolment, Merchant, Scope};
 use lantern_net::{Hangups, NetworkFolder};
 use lantern_protocol::{Address, Network};
 use past::may_have_paid_out;
@@ -92,6 +92,13 @@ struct Init {
     /// Where to listen
     #[arg(long, default_value = "127.0.0.1:7370")]
     listen: SocketAddr,
+    /// Where payers reach it: on a real network, your TLS proxy's https:// URL [default: http:// and that address]
+    #[arg(long, value_name = "URL")]
+    public_url: Option<String>,
+    /// The most that may be paid out or refunded in 24 hours with no second key's approval, in the smallest unit [default: 0, but
+    /// no limit on a test network]
+    #[arg(long, value_name = "UNITS", conflicts_with = "account")]
+    per_day: Option<u64>,
     /// What the account was credited before its first service, in the smallest unit [default: ask a quorum]
     #[arg(long, value_name = "UNITS")]
     opening_balance: Option<u128>,
@@ -129,6 +136,8 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         _ => {}
     }
 
+    // Before anyone is asked for a passphrase.
+    config.check_is_chosen(&network, config.wallet.is_some())?;
     let open = |folder: &Path| {
         unlock(
             Wallet::open(folder, client.clone())?,
@@ -147,10 +156,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         public_url,
         ..
     } = merchant.config();
+    let books = merchant.config().database_name();
     let prose = format!(
-        "{name} takes payments to {account}\nat {public_url}\nThe dashboard is at {public_url}/dashboard/"
+        "{name} takes payments to {account}\nat {public_url}\nThe dashboard is at {public_url}/dashboard/\nThe books are in {books}"
     );
-    out.greet(json!({ "account": account, "url": public_url }), prose);
+    let greeting = json!({ "account": account, "url": public_url, "database": books });
+    out.greet(greeting, prose);
 
     let running = merchant.clone();
     let reload = move || -> Result<()> {
@@ -307,13 +318,13 @@ impl NewKey {
 
 impl Init {
     /// Sets what the books take as known of the account's past. They take nothing that a service may have answered for.
-    async fn set_opening(&self, config: &mut Config, path: &Path) -> Result<()> {
+    async fn set_opening(&self, config: &mut Config, resolved: &Config) -> Result<()> {
         if let Some(credited) = self.opening_balance {
             config.opening_balance = credited;
             return Ok(());
         }
         let (network, peers) = (self.folder.genesis()?, self.folder.peers()?);
-        let has_log = Merchant::has_send_log(&config.clone().kept_at(path), &network).await?;
+        let has_log = Merchant::has_send_log(resolved, &network).await?;
         ensure!(
             !(has_log && self.first_service),
             "a service has left a send log for this account, so leave out --first-service"
@@ -358,12 +369,6 @@ impl Init {
             .or(of_wallet)
             .expect("clap requires one of the two");
         let network = self.folder.genesis()?;
-        ensure!(
-            network.genesis().test || self.wallet.is_none() || self.send_log_table.is_some(),
-            "a service that holds a key needs --send-log-table: the postgres:// URL of a server on another machine, or \
-             `none`. With `none`, a snapshot of this machine can send a payout that was cancelled, and a reboot halts signing"
-        );
-
         let mut config = Config::new(
             self.name.clone(),
             absolute(&self.folder.network)?,
@@ -379,7 +384,16 @@ impl Init {
         }
 
         config.send_log_table = self.send_log_table.clone();
-        self.set_opening(&mut config, path).await?;
+        if let Some(url) = &self.public_url {
+            config.public_url = url.trim_end_matches('/').into();
+        }
+        let holds_key = config.wallet.is_some();
+        let cautious = (holds_key && !network.genesis().test).then_some(0);
+        config.limits.per_day = self.per_day.or(cautious).map(Amount);
+        let resolved = config.clone().kept_at(path).map_err(anyhow::Error::msg)?;
+        config.check_is_chosen(&network, holds_key)?;
+
+        self.set_opening(&mut config, &resolved).await?;
         config.opening_at_init = Some(Credited(config.opening_balance));
         config.init_at = Some(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
         // A figure that is given by hand could hide payments of the invoices in a log.
@@ -401,8 +415,15 @@ impl Init {
         }
 
         let path = path.display();
+        let books = resolved.database_name();
+        let limit = match config.limits.per_day {
+            Some(Amount(0)) => {
+                "Every payout and refund waits for a second key, until you raise `per_day` there.\n"
+            }
+            _ => "",
+        };
         let prose = format!(
-            "Wrote {path}, with the shop's secrets in it.\nStart the service: lantern merchant --config {path}"
+            "Wrote {path}, with the shop's secrets in it. The books will be in {books}\n{limit}Start the service: lantern merchant --config {path}"
         );
         let secret = config.webhook.map(|endpoint| endpoint.secret);
         out.print(

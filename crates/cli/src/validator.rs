@@ -107,10 +107,13 @@ fn set_passphrase(key: &Path, passphrase: Option<&str>, out: Output) -> anyhow::
     Ok(())
 }
 
-pub fn recover(RecoverArgs { args, accept_loss }: RecoverArgs, out: Output) -> anyhow::Result<()> {
+pub async fn recover(
+    RecoverArgs { args, accept_loss }: RecoverArgs,
+    out: Output,
+) -> anyhow::Result<()> {
     let config = args.load()?;
     if accept_loss {
-        return give_up(&config, out);
+        return give_up(&config, out).await;
     }
     let Recovered {
         validator,
@@ -133,8 +136,8 @@ pub fn recover(RecoverArgs { args, accept_loss }: RecoverArgs, out: Output) -> a
     Ok(())
 }
 
-fn give_up(config: &Config, out: Output) -> anyhow::Result<()> {
-    let loss = Loss::weigh(config)?;
+async fn give_up(config: &Config, out: Output) -> anyhow::Result<()> {
+    let loss = Loss::weigh(config).await?;
     let (validator, holding) = (loss.validator, loss.holding);
     let state =
         describe(holding) + " It goes on from those, and from whatever its peers still hold.";

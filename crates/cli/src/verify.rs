@@ -9,7 +9,7 @@ use crate::{
 };
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::short::ShortReceipt;
-use lantern_protocol::{Network, Receipt, Verify as _};
+use lantern_protocol::{Genesis, Network, Receipt, Transfer, Verify as _};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -27,14 +27,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Scanned::Code(short) => return run_short(&network, &args.folder.network, &short, out),
         Scanned::Json(receipt) => check(&network, receipt)?,
     };
-    let prose = format!(
-        "Valid. This transfer is final.\n{}",
-        prose::receipt(&network, &receipt)
-    );
-    out.print(
-        &json!({ "valid": true, "transfer": receipt.transfer() }),
-        prose,
-    );
+    let details = prose::receipt(&network, &receipt);
+    print_valid(&network, receipt.transfer(), &details, out);
     Ok(())
 }
 
@@ -48,13 +42,22 @@ fn run_short(network: &Network, folder: &Path, short: &ShortReceipt, out: Output
         let name = &network.genesis().name;
         format!("this short receipt proves nothing on {name:?}. Hand nothing over for it")
     })?;
-    let transfer = settled.transfer;
-    let prose = format!(
-        "Valid. This transfer is final.\n{}",
-        prose::proved(network, &transfer, short.signers.seats().count())
-    );
-    out.print(&json!({ "valid": true, "transfer": transfer }), prose);
+    let details = prose::proved(network, &settled.transfer, short.signers.seats().count());
+    print_valid(network, &settled.transfer, &details, out);
     Ok(())
+}
+
+/// The default network folder is a local network's, so goods could be handed over for test money.
+fn print_valid(network: &Network, transfer: &Transfer, details: &str, out: Output) {
+    let Genesis { name, test, .. } = network.genesis();
+    let verdict = match test {
+        true => format!("Valid, but only on the test network {name:?}. This is not real money."),
+        false => "Valid. This transfer is final.".into(),
+    };
+    out.print(
+        &json!({ "valid": true, "test": test, "network": network.id(), "network_name": name, "transfer": transfer }),
+        format!("{verdict}\n{details}"),
+    );
 }
 
 /// The receipt in the file at `path`, if it is valid.

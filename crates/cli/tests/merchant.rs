@@ -1,5 +1,7 @@
 //! `lantern merchant`, as a real process.
 
+#[path = "merchant/defaults.rs"]
+mod defaults;
 mod harness;
 #[path = "merchant/losses.rs"]
 mod losses;
@@ -72,7 +74,7 @@ fn on_a_real_network_a_service_with_a_key_names_a_table_elsewhere_or_declines() 
     real["parameters"]["reserve"] = "10".into();
     fs::write(genesis, real.to_string()).unwrap();
 
-    let init = "merchant init --name Shop --wallet localnet/wallets/bob --opening-balance 0";
+    let init = "merchant init --name Shop --wallet localnet/wallets/bob --opening-balance 0 --public-url https://shop.example";
     net.run(init).fails("--send-log-table");
     net.run(&format!("{init} --send-log-table log.db"))
         .fails("postgres://");

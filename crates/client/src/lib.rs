@@ -10,6 +10,7 @@ mod link;
 mod stake;
 mod unpaid;
 mod wallet;
+mod web;
 mod webhook;
 
 pub use amount::{AmountError, format_amount, format_money, parse_amount};
@@ -27,4 +28,5 @@ pub use wallet::{
     Cancellation, Draft, Fate, KeyFile, Listed, OfflineWallet, OutsideSigner, Payment, Phrase,
     Pruned, Received, Review, Sent, SignerError, Thaw, Wallet, payout_key, slip10,
 };
+pub use web::UrlKind;
 pub use webhook::{WebhookError, WebhookKey};

@@ -1,7 +1,7 @@
 //! `gateway.toml`.
 
 use crate::Settings;
-use lantern_net::{FileError, read_toml, write_toml};
+use lantern_net::{FileError, read_toml, resolve_paths, write_toml};
 use lantern_protocol::{Address, Backend, Digest};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -22,7 +22,7 @@ pub struct Config {
     pub admin: Option<SocketAddr>,
     /// A key that validators' operators can list, to give this gateway priority.
     pub key: Option<PathBuf>,
-    /// A folder for the proofs that a validator signed twice. Without one, they last until a restart.
+    /// A folder for the proofs that a validator signed twice. A file that names none gets its unit's folder, or else `evidence`.
     pub evidence: Option<PathBuf>,
     /// Which implementation checks signatures.
     pub signatures: Backend,
@@ -165,17 +165,19 @@ impl Config {
             ));
         }
 
-        let tls = config
-            .tls
-            .iter_mut()
-            .flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for relative in tls
-            .chain(&mut config.key)
-            .chain(&mut config.evidence)
-            .chain([&mut config.network])
-        {
-            *relative = path.with_file_name("").join(&relative);
-        }
+        // A unit may write only to its own folder.
+        let state = std::env::var_os("STATE_DIRECTORY").map(PathBuf::from);
+        (config.evidence).get_or_insert(state.unwrap_or("evidence".into()));
+        let tls = config.tls.as_mut();
+        let (certificate, key) = tls.map(|it| (&mut it.certificate, &mut it.key)).unzip();
+        let paths = [
+            ("network", Some(&mut config.network)),
+            ("key", config.key.as_mut()),
+            ("evidence", config.evidence.as_mut()),
+            ("tls.certificate", certificate),
+            ("tls.key", key),
+        ];
+        resolve_paths(path, paths).map_err(|why| FileError::new(path, why))?;
         Ok(config)
     }
 

@@ -18,7 +18,12 @@ pub fn keep(
     folder: PathBuf,
     engine: &Engine,
 ) -> Result<impl Future<Output = ()> + use<>, FileError> {
-    fs::create_dir_all(&folder).map_err(|error| FileError::new(&folder, error))?;
+    fs::create_dir_all(&folder).map_err(|error| {
+        FileError::new(
+            &folder,
+            format!("{error}; set `evidence` to a folder that the gateway may write to"),
+        )
+    })?;
     for validator in engine.network().validators() {
         let path = path(&folder, validator);
         let Ok(bytes) = fs::read(&path) else { continue };

@@ -106,5 +106,9 @@ pub async fn serve_admin(shared: Arc<Shared>, listener: TcpListener) -> io::Resu
     let router = Router::new()
         .route("/metrics", get(metrics))
         .route("/ready", get(routes::ready));
-    axum::serve(listener, router.layer(Extension(shared))).await
+    let server = lantern_http::Server::new(listener, Limits::default());
+    server
+        .serve(router.layer(Extension(shared)), std::future::pending())
+        .await;
+    Ok(())
 }

@@ -48,5 +48,5 @@ mod writer;
 
 pub use config::{Config, Database};
 pub use http::openapi_json;
-pub use lantern_vault::VaultAddress;
+pub use lantern_vault::{VaultAddress, VaultError};
 pub use server::{Error, Server};

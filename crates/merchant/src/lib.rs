@@ -60,6 +60,7 @@ pub use invoice::{Exception, Hold, Invoice, Status, Terms};
 pub use keeping::Enrolment;
 pub use keys::{ApiKey, Scope};
 pub use payout::{Payout, PayoutKind, PayoutStatus, Vouched};
+pub use records::Amount;
 
 use books::{Books, Keeping, Order};
 use history::Indexer;
@@ -118,6 +119,7 @@ impl Merchant {
         wallet: Option<Wallet>,
     ) -> Result<Arc<Self>, Error> {
         config.check(client.network())?;
+        config.check_is_chosen(client.network(), wallet.is_some())?;
         if wallet
             .as_ref()
             .is_some_and(|wallet| wallet.address() != config.account)

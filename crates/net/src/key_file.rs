@@ -1,7 +1,7 @@
 //! The file that holds a validator's or a gateway's key.
 //!
 //! Only its owner may read it, it is never overwritten, and no error quotes it. A key that was made
-//! for a test says so, and a real network refuses it. A validator's key may name its anchor, in its last lines.
+//! for a test says so, and a real network refuses it. A validator's key may name its store's volume and its anchor, in its last lines.
 //! The seed may be sealed, under a passphrase in the file that `LANTERN_KEY_PASSPHRASE_FILE` names.
 
 use crate::FileError;
@@ -14,7 +14,7 @@ use std::{
     os::unix::fs::{
         FileExt as _, MetadataExt as _, OpenOptionsExt as _, PermissionsExt as _, fchown,
     },
-    path::Path,
+    path::{Path, PathBuf},
     sync::OnceLock,
 };
 use zeroize::Zeroizing;
@@ -29,6 +29,7 @@ pub struct KeyFile {
     anchor_id: Option<String>,
     anchor_after: Option<Millis>,
     anchor_left: Option<Millis>,
+    volume: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -40,6 +41,7 @@ struct Text {
     anchor_id: Option<String>,
     anchor_after: Option<Millis>,
     anchor_left: Option<Millis>,
+    volume: Option<PathBuf>,
 }
 
 /// An anchor's name, its id, and the `attested` of the key's last leaving before it was enrolled there.
@@ -51,12 +53,17 @@ fn without_anchor(text: &str) -> (&str, String) {
     while let Some((before, last)) = kept.rsplit_once('\n') {
         if last.trim_start().starts_with('#') {
             comments = format!("{last}\n{comments}");
-        } else if !last.trim_start().starts_with("anchor") {
+        } else if !last.trim_start().starts_with("anchor") && !last.starts_with("volume") {
             break;
         }
         kept = before.trim_end();
     }
     (kept, comments)
+}
+
+fn volume_line(volume: Option<&Path>) -> String {
+    let quoted = volume.map(|it| toml::Value::from(&*it.to_string_lossy()));
+    quoted.map_or(String::new(), |it| format!("volume = {it}\n"))
 }
 
 /// The name goes last, where an older build looks for it.
@@ -80,6 +87,7 @@ impl KeyFile {
             anchor_id: None,
             anchor_after: None,
             anchor_left: None,
+            volume: None,
         }
     }
 
@@ -92,6 +100,7 @@ impl KeyFile {
             anchor_id: None,
             anchor_after: None,
             anchor_left: None,
+            volume: None,
         }
     }
 
@@ -124,23 +133,41 @@ impl KeyFile {
     /// Durably names an anchor in the file at `path`, or none. Only the last lines are touched, so the key is never at risk, and
     /// the folder need not be writable.
     pub fn set_anchor(path: &Path, anchor: Option<Enrolment>) -> Result<(), FileError> {
-        Self::set_last_lines(path, anchor, None)
+        Self::set_last_lines(path, Self::load(path)?.volume(), anchor, None)
     }
 
     /// Likewise names no anchor, but the `attested` of the `leaving` that the next enrolment must follow.
     pub fn set_left(path: &Path, leaving: Millis) -> Result<(), FileError> {
-        Self::set_last_lines(path, None, Some(leaving))
+        Self::set_last_lines(path, Self::load(path)?.volume(), None, Some(leaving))
+    }
+
+    /// The mount point of the volume that its validator's store was made on.
+    pub fn volume(&self) -> Option<&Path> {
+        self.volume.as_deref()
+    }
+
+    /// Likewise names that `volume`.
+    pub fn set_volume(path: &Path, volume: &Path) -> Result<(), FileError> {
+        let old = Self::load(path)?;
+        Self::set_last_lines(path, Some(volume), old.enrolment(), old.anchor_left)
     }
 
     fn set_last_lines(
         path: &Path,
+        volume: Option<&Path>,
         anchor: Option<Enrolment>,
         left: Option<Millis>,
     ) -> Result<(), FileError> {
         let write = || -> io::Result<()> {
             let text = Zeroizing::new(fs::read_to_string(path)?);
             let (kept, comments) = without_anchor(&text);
-            let lines = format!("\n{comments}{}", anchor_lines(anchor, left));
+            // An operator may have put it further up.
+            let volume = volume.filter(|_| !kept.lines().any(|it| it.starts_with("volume")));
+            let lines = format!(
+                "\n{comments}{}{}",
+                volume_line(volume),
+                anchor_lines(anchor, left)
+            );
             let whole = Zeroizing::new(format!("{kept}{lines}"));
             if crate::parse_toml::<serde::de::IgnoredAny>(&whole).is_err() {
                 return Err(io::Error::other("`anchor` must be its last setting"));
@@ -155,7 +182,7 @@ impl KeyFile {
         let failed = |error| {
             FileError::new(
                 path,
-                format!("cannot change which anchor it names: {error}"),
+                format!("cannot change which anchor or volume it names: {error}"),
             )
         };
         write().map_err(failed)?;
@@ -207,6 +234,7 @@ impl KeyFile {
             let seed = Zeroizing::new(hex::encode(&self.seed[..]));
             writeln!(file, "seed = \"{}\"", *seed)?;
         }
+        file.write_all(volume_line(self.volume()).as_bytes())?;
         file.write_all(anchor_lines(self.enrolment(), self.anchor_left).as_bytes())?;
         file.sync_all()
     }
@@ -242,6 +270,7 @@ impl KeyFile {
             anchor_id: text.anchor_id,
             anchor_after: text.anchor_after,
             anchor_left: text.anchor_left,
+            volume: text.volume,
         })
     }
 
@@ -313,4 +342,19 @@ fn a_key_file_remembers_its_leaving_through_a_change_of_passphrase() {
     KeyFile::set_left(&path, 9).unwrap();
     assert_eq!(KeyFile::set_passphrase(&path, None).unwrap().anchor(), None);
     assert_eq!(least(), 9);
+}
+
+/// Bug O19.
+#[test]
+fn a_key_file_keeps_its_volume_through_every_other_change() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, volume) = (folder.path().join("key"), Path::new("/mnt/a b"));
+    KeyFile::generate(true).create(&path).unwrap();
+    KeyFile::set_anchor(&path, Some(("db", None, Some(7)))).unwrap();
+    KeyFile::set_volume(&path, volume).unwrap();
+    assert_eq!(KeyFile::load(&path).unwrap().least_leaving(), 8);
+    KeyFile::set_left(&path, 9).unwrap();
+    KeyFile::set_passphrase(&path, None).unwrap();
+    KeyFile::set_anchor(&path, Some(("db", None, Some(9)))).unwrap();
+    assert_eq!(KeyFile::load(&path).unwrap().volume(), Some(volume));
 }

@@ -17,7 +17,6 @@ use crate::{
     trouble::Trouble,
     writer,
 };
-use lantern_protocol::{Millis, time::WallTime};
 use lantern_store::Log;
 use lantern_validator_rules::{
     Anchoring, Continuity, Held, Input, Restore, RowVersions, Step,
@@ -67,15 +66,6 @@ impl Line {
 
     fn ask(&mut self, swap: Option<Swap>) -> Option<(Row, RowVersions)> {
         self.request(async |database| database.ask_with_versions(swap).await)
-    }
-
-    /// [`Database::note_enrolled_after`], until that is answered.
-    pub fn note_enrolled_after(&mut self, proved: Option<WallTime>) -> Option<Millis> {
-        loop {
-            if let Some(noted) = self.request(async |it| it.note_enrolled_after(proved).await) {
-                return noted;
-            }
-        }
     }
 
     /// Asks once. After a failure, it waits until the next try is due.

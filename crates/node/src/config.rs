@@ -1,7 +1,7 @@
 //! A validator's settings. `deploy/validator.toml` explains each to an operator.
 
 use crate::machine::{LEAST_DISK_BUDGET_MIB, default_disk_budget_mib};
-use lantern_net::{FileError, read_toml, write_toml};
+use lantern_net::{FileError, read_toml, resolve_paths, write_toml};
 use lantern_protocol::{Address, Backend};
 use lantern_vault::VaultAddress;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ pub struct Config {
     pub key: PathBuf,
     /// The store's folder.
     pub store: PathBuf,
-    /// The URL of the PostgreSQL database that anchors the log, or `none`. On a real network, `lantern init` needs one or the other.
+    /// The URL of the PostgreSQL database that anchors the log, or `none`. A real network needs one or the other.
     pub anchor: Option<String>,
     /// The file that shows, until the machine next boots, whether the store has gone back. By default it is in memory.
     pub witness: Option<PathBuf>,
@@ -37,10 +37,17 @@ pub struct Config {
     pub archive: bool,
     /// Where to copy every receipt before the log is pruned, or `none`. On a real network, only an archive may name neither.
     pub vault: Option<VaultAddress>,
-    /// What checks signatures.
+    /// What checks signatures. With AVX-512 IFMA, `fast` takes a third of the time. It is not the default since its library is an
+    /// alpha release, and one fault in it would be common to a quorum. Choose it only if no more cores can be had:
+    /// `journal/decisions/safe-defaults.md`.
     pub signatures: Backend,
-    /// The keys of gateways that go before strangers when the validator is busy, and whose vouches it uses.
+    /// The keys of gateways that go before strangers when the validator is busy.
     pub gateways: Vec<Address>,
+    /// Those of the `gateways` whose vouches it takes in place of senders' signatures. That saves a busy validator up to half its
+    /// work. It is off since `f + 1` liars and such a gateway could spend anyone's money, where it otherwise takes a quorum. Turn
+    /// it on only if no more cores can be had: `journal/decisions/safe-defaults.md`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub vouches_from: Vec<Address>,
     /// The most connections from strangers at once.
     pub max_strangers: NonZeroU16,
     /// How many threads move bytes. By default, one for every twelve cores, and at most four.
@@ -69,8 +76,9 @@ impl Default for Config {
             disk_budget_mib: LEAST_DISK_BUDGET_MIB,
             archive: false,
             vault: None,
-            signatures: Backend::default(),
+            signatures: Backend::Conservative,
             gateways: Vec::new(),
+            vouches_from: Vec::new(),
             max_strangers: const { NonZeroU16::new(256).unwrap() },
             io_threads: None,
             verify_threads: None,
@@ -87,9 +95,16 @@ impl Config {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
-        let always = [&mut config.network, &mut config.key, &mut config.store];
-        for named in always.into_iter().chain(&mut config.witness) {
-            *named = path.with_file_name("").join(&*named);
+        let paths = [
+            ("network", Some(&mut config.network)),
+            ("key", Some(&mut config.key)),
+            ("store", Some(&mut config.store)),
+            ("witness", config.witness.as_mut()),
+        ];
+        resolve_paths(path, paths).map_err(|why| FileError::new(path, why))?;
+        if let Some(key) = (config.vouches_from.iter()).find(|it| !config.gateways.contains(it)) {
+            let why = format!("{key} is in `vouches_from`, so add it to `gateways` too");
+            return Err(FileError::new(path, why));
         }
         if let Some(vault) = config.vault() {
             config.vault = Some(vault.clone().within(&path.with_file_name("")));
@@ -113,6 +128,11 @@ impl Config {
     /// The vault, if there is one.
     pub(crate) fn vault(&self) -> Option<&VaultAddress> {
         self.vault.as_ref().filter(|it| it.to_string() != "none")
+    }
+
+    /// Whether it takes vouches from the gateway at this `place` in `gateways`.
+    pub(crate) fn takes_vouches_from(&self, place: usize) -> bool {
+        (self.gateways.get(place)).is_some_and(|key| self.vouches_from.contains(key))
     }
 
     pub(crate) fn threads(&self) -> Threads {
@@ -165,4 +185,13 @@ fn at_the_full_load_the_default_budget_outlasts_liars_turns_for_years() {
     let wasted_turns = ((room / bytes_per_second - usual) / turn).floor();
     let years = usual / 0.33_f64.powf(wasted_turns + 1.0) / (365.0 * 86_400.0);
     assert!(years > 10.0, "payments would pause every {years} years");
+}
+
+/// Bugs Z3311 and Z3315.
+#[test]
+fn by_default_a_validator_checks_every_signature_with_the_older_verifier() {
+    let listed = lantern_protocol::SecretKey::from_seed(&[1; 32]).address();
+    let config: Config = toml::from_str(&format!("gateways = [\"{listed}\"]")).unwrap();
+    assert_eq!(config.signatures, Backend::Conservative);
+    assert!(!config.takes_vouches_from(0));
 }

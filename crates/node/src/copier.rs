@@ -64,6 +64,23 @@ impl Destination {
         Ok(vault.map(|vault| Self { vault, me }))
     }
 
+    /// A folder that this store has never copied to must be there. Otherwise a slip in the settings would show only when the
+    /// first segment closes, which can take days. A test network is only warned.
+    pub async fn check_is_there(config: &Config, network: &Network) -> Result<(), Error> {
+        let Some(vault) = config.vault().cloned() else {
+            return Ok(());
+        };
+        let known = fs::read_to_string(config.store.join(MARKER)).ok();
+        // A volume that hangs is there.
+        let look = tokio::task::spawn_blocking(move || vault.check_is_there(known.as_deref()));
+        match timeout(PATIENCE, look).await {
+            Ok(Ok(Err(error))) if network.genesis().test => tracing::warn!("{error}"),
+            Ok(Ok(found)) => found?,
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// A store of `619b9194` does not say where it copied to, so a new folder looks like one that is not mounted. The operator
     /// who upgrades it must settle that at once. Otherwise votes would stop much later, perhaps at many validators together.
     pub async fn check_at_upgrade(&self, config: &Config, store: &Store) -> Result<(), Error> {

@@ -71,6 +71,11 @@ pub enum Problem {
     )]
     Unenrolled(String),
     #[error(
+        "a build from before 0.2.0 enrolled this key file, so nothing bars the key's files for earlier anchors; nothing has changed. \
+         While peers are up, run `lantern anchor leave` and `lantern anchor enrol`. Then give each standby the new key file"
+    )]
+    Undated,
+    #[error(
         "this key has left its anchor, so this key file is an old copy; replace it and the `anchor` setting with the current ones. \
          If `lantern anchor leave` did not finish, run that again"
     )]
@@ -114,7 +119,7 @@ pub enum Problem {
     )]
     LeavingUnheard(usize),
     #[error(
-        "this anchor has no row for this key, but its peers or its store hold an enrolment that has not ended; nothing has changed. \
+        "this key's peers or its store hold an enrolment that has not ended, and it may be in another anchor; nothing has changed. \
          End every other process with this key, run `lantern anchor leave --lost` while peers are up, and enrol again"
     )]
     NeverLeft,
@@ -341,23 +346,6 @@ impl Database {
             (_, stamp) => stamp::end(stamp),
         };
         Ok((row, time))
-    }
-
-    /// For a key file that an older build wrote, a second row says which leavings its enrolment follows. Returns that, once any
-    /// that has been `proved` is written.
-    pub async fn note_enrolled_after(
-        &mut self,
-        proved: Option<WallTime>,
-    ) -> Result<Option<Millis>, Problem> {
-        let key = format!("{} || ' after'", self.key);
-        let change = proved.map_or(String::new(), |WallTime(leaving)| {
-            format!(
-                "INSERT INTO lantern_anchors VALUES ({key}, NULL, {leaving})
-                 ON CONFLICT (network, validator) DO UPDATE SET swaps = {leaving};"
-            )
-        });
-        let noted: Option<i64> = self.commit(&change, &key).await?.1.try_get("swaps")?;
-        Ok(noted.map(i64::cast_unsigned))
     }
 
     /// Replaces the row with a tombstone for the enrolments from before a time.

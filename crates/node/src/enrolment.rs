@@ -101,9 +101,7 @@ pub async fn inspect(config: &Config) -> Result<(String, Inspection), Error> {
 pub(crate) async fn may_found(config: &Config, files: &Files) -> Result<Option<Database>, Error> {
     let is_test = files.identity.network.genesis().test;
     files.check_not_enrolled_elsewhere()?;
-    if config.anchor.is_none() && !is_test {
-        return Err(Problem::Unchosen.into());
-    }
+    files.check_anchor_is_chosen(config)?;
     let Ok(mut database) = named(files) else {
         return Ok(None);
     };
@@ -183,11 +181,13 @@ async fn leaving_to_follow(
     let holdings = Holdings::ask(files, &peers).await;
     let past = OwnPast::read(config, files, store);
 
-    // With a row, this is an older copy of the key file, and its anchor is the one that the key has.
-    if matches!(row, Row::Empty | Row::Left) && (past.is_enrolled || holdings.show_enrolment()) {
+    let leaving = (past.leaving).max(holdings.unanchored.map_or(0, |it| it.attested));
+    // With a row, this is an older copy of the key file. But a tenure does not name its anchor, so once the key has left one, the
+    // row may be that one's.
+    let is_copy = !matches!(row, Row::Empty | Row::Left) && leaving == 0;
+    if !is_copy && (past.is_enrolled || holdings.show_enrolment()) {
         return Err(Problem::NeverLeft.into());
     }
-    let leaving = (past.leaving).max(holdings.unanchored.map_or(0, |it| it.attested));
     match is_leaving_held(network, &holdings.answers, leaving) {
         true => Ok(leaving),
         false => Err(Problem::LeavingUnheard(hearers_needed(network)).into()),

@@ -36,6 +36,17 @@ pub enum Error {
     )]
     AcceptedLoss,
     #[error(
+        "only {voters} other validators answer that they vote, and it takes {needed} to be sure of every checkpoint; one that was \
+         given up could later reverse new payments. Nothing has changed: bring back the validators that still have their stores"
+    )]
+    MayFork { voters: usize, needed: usize },
+    #[error(
+        "the store is on the volume at {}, which is not mounted; nothing has changed, so mount it. If the store has moved off that \
+         volume for good, delete the line `volume` from the key file",
+        .0.display()
+    )]
+    Unmounted(PathBuf),
+    #[error(
         "these settings do not say what becomes of receipts; name a `vault`, or set `archive = true`. Or set \
          vault = \"none\": receipts that are pruned while every indexer is down are then lost, unless another validator keeps them"
     )]

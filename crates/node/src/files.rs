@@ -6,6 +6,7 @@ use crate::{
     disk::mend,
     machine,
     salvage::Salvage,
+    volume,
     witness::WitnessFile,
     writer,
 };
@@ -61,6 +62,7 @@ impl Files {
         };
 
         let key_file = KeyFile::load(&config.key)?;
+        volume::check(config, &key_file)?;
         let anchor = Database::of(config, &network, &key_file)?;
         let enrolled_in = key_file.anchor().map(Into::into);
         let identity = Identity {
@@ -92,14 +94,19 @@ impl Files {
 
     pub fn check_may_run(&self, config: &Config) -> Result<(), Problem> {
         self.check_not_enrolled_elsewhere()?;
-        if config.anchor.is_none() && !self.identity.network.genesis().test {
-            tracing::warn!(
-                "this validator has no anchor, so it may not notice an old disk or a twin; see `lantern anchor`"
-            );
-        }
+        self.check_anchor_is_chosen(config)?;
         match (&self.anchor, &self.enrolled_in) {
             (Some(database), None) => Err(Problem::Unenrolled(database.name())),
+            (Some(database), _) if database.enrolled_after.is_none() => Err(Problem::Undated),
             _ => Ok(()),
+        }
+    }
+
+    /// On a real network, a validator does without an anchor only on its operator's word.
+    pub fn check_anchor_is_chosen(&self, config: &Config) -> Result<(), Problem> {
+        match config.anchor.is_some() || self.identity.network.genesis().test {
+            true => Ok(()),
+            false => Err(Problem::Unchosen),
         }
     }
 

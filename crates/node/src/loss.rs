@@ -4,6 +4,7 @@
 
 use crate::{
     Config, Error, Repair,
+    farewell::Holdings,
     files::{Files, LARGEST_SEGMENT, record},
     hub::Hub,
     restore::{Replayed, replayed},
@@ -93,9 +94,10 @@ pub struct Loss {
 
 impl Loss {
     /// Fails unless a recovery is under way, and the ledger has all that the store's folder could give it.
-    pub fn weigh(config: &Config) -> Result<Self, Error> {
+    pub async fn weigh(config: &Config) -> Result<Self, Error> {
         let files = Files::load(config)?;
         let store = Arc::new(Store::lock_existing(files.setup.clone())?);
+        check_nothing_forks(config, &files, &store).await?;
         let loaded = match load(config, &files, &store, &mut Salvage::new(config, &store)) {
             Err(Error::BlobLost) => return Err(Error::NoLedger),
             loaded => loaded?,
@@ -130,6 +132,22 @@ impl Loss {
         let recent = (log.held().rev()).take_while(|&index| log.bytes_from(index) <= reach);
         let from = recent.last().unwrap_or(log.held().end);
         Vec::from_iter(rosters_from(log, from).map(Record::Roster))
+    }
+}
+
+/// A checkpoint that was given up stays valid, and a backup or an old machine can bring it back over later payments. So a real
+/// network gives none up: every quorum must include a peer that still votes.
+async fn check_nothing_forks(config: &Config, files: &Files, store: &Store) -> Result<(), Error> {
+    let network = &files.identity.network;
+    if network.genesis().test {
+        return Ok(());
+    }
+    let peers = files.peers(config, store, Some(&files.identity.key))?;
+    let voters = Holdings::ask(files, &peers).await.voters;
+    let needed = network.size() - network.quorum() + 1;
+    match voters >= needed {
+        true => Ok(()),
+        false => Err(Error::MayFork { voters, needed }),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Where a vault is, as an operator writes it.
 
 use crate::VaultError;
+use lantern_net::NotAPath;
 use object_store::path::Path as ObjectPath;
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,28 @@ impl VaultAddress {
         }
     }
 
+    /// Fails if it is a folder that is not there. The one at the [place](crate::Vault::place) that is `known` is only away.
+    pub fn check_is_there(&self, known: Option<&str>) -> Result<(), VaultError> {
+        let Place::Folder(folder) = &self.place else {
+            return Ok(());
+        };
+        let is_known = |known: &str| {
+            let folder = std::path::absolute(folder).ok()?;
+            let above = folder
+                .ancestors()
+                .find(|it| it.symlink_metadata().is_ok())?;
+            // A link that leads nowhere is to a volume that is away.
+            let Ok(real) = above.canonicalize() else {
+                return Some(true);
+            };
+            Some(real.join(folder.strip_prefix(above).ok()?) == Path::new(known))
+        };
+        match folder.is_dir() || known.and_then(is_known) == Some(true) {
+            true => Ok(()),
+            false => Err(VaultError::Absent(folder.clone())),
+        }
+    }
+
     pub(crate) fn place(&self) -> &Place {
         &self.place
     }
@@ -81,8 +104,10 @@ impl FromStr for VaultAddress {
     type Err = VaultError;
 
     fn from_str(text: &str) -> Result<Self, VaultError> {
-        if !text.is_empty() && !text.contains("://") {
-            return Ok(Self::folder(text));
+        match NotAPath::check(text.as_ref()) {
+            Ok(()) => return Ok(Self::folder(text)),
+            Err(NotAPath::Address) => {}
+            Err(why) => return Err(VaultError::NotAFolder(why)),
         }
         Ok(Self {
             text: text.to_owned(),
@@ -127,6 +152,9 @@ fn a_url_must_name_its_endpoint_and_bucket_and_hold_no_secret() {
     for malformed in [
         "",
         "s3://receipts/a",
+        "~/vault",
+        "s3.example:9000/receipts",
+        "https:/s3.example",
         "https://s3.example/",
         "https://id:secret@s3.example/receipts",
         "https://s3.example/receipts?reigon=eu-west-1",

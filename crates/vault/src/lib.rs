@@ -42,6 +42,13 @@ pub enum VaultError {
          its keys belong in {KEY_ID} and {SECRET}"
     )]
     Malformed,
+    #[error("a vault is a folder or a URL, but {0}")]
+    NotAFolder(lantern_net::NotAPath),
+    #[error(
+        "the vault {} is no folder; make it, or mount it. A bucket's URL begins with https://, and the word for no vault is \"none\"",
+        .0.display()
+    )]
+    Absent(PathBuf),
     #[error("set both {KEY_ID} and {SECRET}, for the vault")]
     NoKeys,
     #[error("{} is not there, though this validator may have copied to a vault; mount its volume, or if it is new or lost, make the folder", .0.display())]

@@ -101,3 +101,11 @@ def test_a_request_may_have_a_space_in_it_and_be_answered_in_text(service):
     assert service.merchant.request("GET", "invoices?q=green tea") == []
     assert "," in service.merchant.request("GET", "statement.csv")
     assert "lantern_" in service.merchant.request("GET", "metrics")
+
+
+def test_an_api_key_goes_over_plain_http_only_to_loopback():
+    for host in ["shop.example", "10.0.0.1", "127.0.0.1.example", "localhost@shop.example"]:
+        with pytest.raises(ValueError, match="https://"):
+            Merchant(f"HTTP://{host}", "key")
+    for url in ["https://shop.example", "http://localhost:1", "http://127.8.0.1", "http://[::1]:1"]:
+        Merchant(url, "key")

@@ -132,6 +132,9 @@ export class Gateways {
     for (const [url] of this.#tokens) {
       if (!this.#urls.includes(url))
         throw new RangeError(`There is a token for ${url}, which is not in use.`);
+      const { protocol, hostname } = new URL(url);
+      if (protocol !== "https:" && !/^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname))
+        throw new RangeError(`Anyone on the way could read the token for ${url}. Use https://.`);
     }
   }
 

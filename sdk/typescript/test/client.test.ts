@@ -115,6 +115,14 @@ test("padding that a payer put in a receipt is not delivered with it", async (t)
   assert.deepEqual(ledger.receipts, [receipt]);
 });
 
+test("a token goes over plain HTTP only to loopback", () => {
+  const named = (url: string) => new Client(network, [url], { tokens: { [url]: "secret" } });
+  for (const host of ["gateway.example", "10.0.0.1", "127.0.0.1.example", "localhost@gateway.example"])
+    assert.throws(() => named(`http://${host}`), /https:/);
+  for (const url of ["https://gateway.example", "http://localhost:1", "http://127.8.0.1", "http://[::1]:1"])
+    named(url);
+});
+
 test("a token goes with each request to its own gateway, and to no other", async (t) => {
   const seen = new Set<string>();
   const refusing = (name: string) =>

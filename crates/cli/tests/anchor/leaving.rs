@@ -210,3 +210,32 @@ async fn a_key_is_enrolled_again_only_once_peers_bar_its_earlier_files() {
     cluster.logs(STANDBY, "has left this anchor").await;
     assert_eq!(cluster.get(STANDBY, "/ready").await, None);
 }
+
+/// Bug Z2270. The first anchor was lost, and so has no tombstone.
+#[tokio::test]
+async fn a_stale_row_does_not_let_a_key_be_enrolled_beside_its_later_anchor() {
+    let (mut cluster, postgres) = anchored().await;
+    postgres.sql("CREATE DATABASE postgres2");
+    cluster.kill(&[0]);
+    cluster.copy((0, "validator.key"), (0, "old.key"));
+    cluster.succeeds(0, "anchor leave --lost", "has left");
+    cluster.name_anchor(0, Some(&(postgres.url() + "2")));
+    cluster.succeeds(0, "anchor setup", "is ready");
+    cluster.succeeds(0, "anchor enrol", "is enrolled");
+    cluster.restart(&[0]).await;
+    cluster.kill(&[0]);
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    cluster.name_anchor(0, Some(&postgres.url()));
+
+    // As from before any enrolment, and as after a leaving that no peer heard of.
+    let key = cluster.path(0, "validator.key");
+    for leaving in [0, 1] {
+        cluster.copy((0, "old.key"), (0, "validator.key"));
+        lantern_net::KeyFile::set_left(&key, leaving).unwrap();
+        cluster.refuses(0, "anchor enrol", "an enrolment that has not ended");
+    }
+    cluster.succeeds(0, "anchor leave --lost", "has left");
+    cluster.succeeds(0, "anchor enrol", "is enrolled");
+    cluster.restart(&[0]).await;
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+}

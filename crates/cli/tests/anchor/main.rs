@@ -70,6 +70,18 @@ impl Cluster {
         );
     }
 
+    async fn refuses_to_start(&mut self, id: ValidatorId, saying: &str) {
+        std::fs::remove_file(self.path(id, "log")).ok();
+        self.start(id, "");
+        let status = eventually("a refusal", async || self.exit(id)).await;
+        self.kill(&[id]);
+        assert!(
+            !status.success() && self.log(id).contains(saying),
+            "{}",
+            self.log(id)
+        );
+    }
+
     async fn logs(&self, id: ValidatorId, line: &str) {
         eventually(line, async || self.log(id).contains(line).then_some(())).await;
     }

@@ -156,7 +156,7 @@ async fn a_malformed_line_of_the_password_file_is_not_logged() {
 }
 
 #[tokio::test]
-async fn on_a_real_network_init_needs_an_anchor_elsewhere_or_the_word_none() {
+async fn on_a_real_network_init_and_every_start_need_an_anchor_elsewhere_or_the_word_none() {
     let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
     make_real(&mut cluster);
     choose_for_receipts(&cluster, Some("none"), false);
@@ -175,10 +175,11 @@ async fn on_a_real_network_init_needs_an_anchor_elsewhere_or_the_word_none() {
     cluster.name_anchor(0, Some("none"));
     cluster.succeeds(0, "init", "Created");
 
-    // Settings from before there were anchors still start.
+    // Bug Z3301.
     cluster.name_anchor(0, None);
+    cluster.refuses_to_start(0, "anchor = \"none\"").await;
+    cluster.name_anchor(0, Some("none"));
     cluster.start(0, "");
-    cluster.logs(0, "has no anchor").await;
     cluster.status(0).await;
 }
 
@@ -318,7 +319,6 @@ async fn a_key_that_has_left_recovers_without_the_store_that_it_left_on() {
 /// Leaves validator 0 with no store, and with the key and the genesis of a real network.
 fn make_real(cluster: &mut Cluster) {
     cluster.kill(&ALL);
-    let key = KeyFile::generate(false);
     let mut genesis = cluster.folder.network.genesis().clone();
     genesis.test = false;
     genesis.parameters = Parameters {
@@ -326,15 +326,18 @@ fn make_real(cluster: &mut Cluster) {
         chunk_accounts: 8,
         ..Parameters::default()
     };
-    genesis.validators[0].key = key.key().address();
+    for id in ALL {
+        let key = KeyFile::generate(false);
+        genesis.validators[usize::from(id)].key = key.key().address();
+        fs::remove_dir_all(cluster.path(id, "store")).unwrap();
+        fs::remove_file(cluster.path(id, "validator.key")).unwrap();
+        key.create(&cluster.path(id, "validator.key")).unwrap();
+    }
     let real = NetworkFolder {
         network: Network::new(genesis).unwrap(),
         peers: cluster.folder.peers.clone(),
     };
     real.save(&cluster.config(0).network).unwrap();
-    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
-    fs::remove_file(cluster.path(0, "validator.key")).unwrap();
-    key.create(&cluster.path(0, "validator.key")).unwrap();
 }
 
 fn choose_for_receipts(cluster: &Cluster, vault: Option<&str>, archive: bool) {
@@ -353,6 +356,15 @@ async fn on_a_real_network_the_settings_must_say_what_becomes_of_receipts() {
     cluster.refuses(0, "validator", "what becomes of receipts");
     assert!(!cluster.path(0, "store").exists());
 
+    // Bug Z3110.
+    for slip in ["None", "s3.example.com/receipts", "validator.key", "vault"] {
+        choose_for_receipts(&cluster, Some(slip), false);
+        cluster.refuses(0, "init", "is no folder");
+        cluster.refuses_to_start(0, "is no folder").await;
+        assert!(!cluster.path(0, "store").exists());
+    }
+    fs::create_dir(cluster.path(0, "vault")).unwrap();
+
     for (vault, archive) in [(Some("none"), false), (Some("vault"), false), (None, true)] {
         choose_for_receipts(&cluster, vault, archive);
         cluster.start(0, "");
@@ -361,6 +373,52 @@ async fn on_a_real_network_the_settings_must_say_what_becomes_of_receipts() {
         let has_copied = cluster.path(0, "store/log/bookmark").exists();
         assert_eq!(has_copied, vault != Some("none"));
     }
+
+    // One that has had parcels is only away.
+    choose_for_receipts(&cluster, Some("../0/vault"), true);
+    let place = cluster.path(0, "vault").canonicalize().unwrap();
+    fs::write(cluster.path(0, "store/copied-to"), place.to_str().unwrap()).unwrap();
+    fs::remove_dir_all(place).unwrap();
+    cluster.start(0, "");
+    cluster.status(0).await;
+}
+
+/// Bug Z2141. Any quorum of four includes one of any two.
+#[tokio::test]
+async fn a_real_network_accepts_no_loss_that_could_give_up_a_checkpoint() {
+    let mut cluster = Cluster::new().await;
+    make_real(&mut cluster);
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    for id in ALL {
+        let mut config = cluster.config(id);
+        (config.anchor, config.archive) = (Some("none".into()), true);
+        config.witness = Some(memory.path().join(id.to_string()));
+        config.save(&cluster.path(id, "validator.toml")).unwrap();
+    }
+    for id in [1, 2, 3] {
+        cluster.succeeds(id, "init", "Created");
+    }
+    cluster.restart(&[1, 2, 3]).await;
+    cluster.kill(&[3]);
+    fs::remove_dir_all(cluster.path(3, "store")).unwrap();
+    for id in [0, 3] {
+        cluster.start(id, "");
+        let is_logged = async || (cluster.status(id).await.position.index > 0).then_some(());
+        eventually("its recovery's record", is_logged).await;
+    }
+    cluster.kill(&[0]);
+
+    cluster.signal(2, rustix::process::Signal::STOP);
+    cluster.refuses(0, "recover --accept-loss", "it takes 2");
+    cluster.signal(2, rustix::process::Signal::CONT);
+    let accept = async || {
+        cluster
+            .lantern(0, "recover --accept-loss")
+            .status
+            .success()
+            .then_some(())
+    };
+    eventually("two voters answer", accept).await;
 }
 
 /// Bug Z1451.

@@ -254,17 +254,43 @@ async fn recover_refuses_the_store_that_a_start_made_on_a_bare_mount_point() {
     assert!(cluster.lantern(0, "recover").status.success());
 }
 
-/// What is left of O19, an open bug.
+/// O19. A link to another file system stands for the mount, and an empty folder for the bare mount point.
 #[tokio::test]
-#[should_panic(expected = "it marked the wrong store")]
-async fn recover_refuses_a_store_that_has_recovered_on_a_bare_mount_point() {
+async fn no_command_makes_or_marks_a_store_where_its_volume_is_not_mounted() {
     let mut cluster = Cluster::new().await;
     cluster.kill(&[0]);
-    fs::rename(cluster.path(0, "store"), cluster.path(0, "volume")).unwrap();
+    let (volume, point) = (
+        tempfile::tempdir_in("/dev/shm").unwrap(),
+        cluster.path(0, "mnt"),
+    );
+    let mount = || std::os::unix::fs::symlink(volume.path(), &point).unwrap();
+    let mut config = cluster.config(0);
+    config.store = point.join("store");
+    config.save(&cluster.path(0, "validator.toml")).unwrap();
+    mount();
+    assert!(cluster.lantern(0, "init").status.success());
+
+    fs::remove_file(&point).unwrap();
+    fs::create_dir(&point).unwrap();
+    for command in ["recover", "init", "trust", "anchor leave --lost"] {
+        let said = cluster.lantern(0, command).stderr;
+        assert!(
+            String::from_utf8_lossy(&said).contains("which is not mounted"),
+            "{command}"
+        );
+    }
+    cluster.start(0, "");
+    assert!(
+        !eventually("a refusal", async || cluster.exit(0))
+            .await
+            .success()
+    );
+
+    // This fails unless it is still empty. A new volume in its place is a lost disk.
+    fs::remove_dir(&point).unwrap();
+    fs::remove_dir_all(volume.path().join("store")).unwrap();
+    mount();
     cluster.restart(&[0]).await;
-    cluster.kill(&[0]);
-    let is_refused = !cluster.lantern(0, "recover").status.success();
-    assert!(is_refused, "it marked the wrong store");
 }
 
 /// A9.

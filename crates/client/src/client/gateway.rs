@@ -1,7 +1,7 @@
 //! One gateway, over HTTP. Whatever it sends is bounded in size, and none of it is checked here.
 
 use super::record::{Record, note_connection};
-use crate::{Error, Hint};
+use crate::{Error, Hint, UrlKind};
 use lantern_protocol::{
     Equivocation, Receipt, SignedTransfer,
     api::{BINARY, Code, Problem},
@@ -10,10 +10,14 @@ use lantern_protocol::{
 use reqwest::{
     RequestBuilder, Response, StatusCode, Url,
     header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderValue},
-    redirect::Policy,
 };
 use serde::{Serialize, de::DeserializeOwned};
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+    sync::Arc,
+    time::Duration,
+};
 use tower::util::MapResponseLayer;
 
 /// The most that a gateway may send as one answer, message or event.
@@ -82,31 +86,23 @@ impl Gateway {
             return Err(Error::Url(url.to_string()));
         }
 
-        let mut http = reqwest::Client::builder()
-            .redirect(Policy::none())
-            .read_timeout(LONGEST_HOLD)
-            .connector_layer(MapResponseLayer::new(note_connection))
-            .http1_only();
-        if urls.iter().all(|url| url.starts_with("http:")) {
-            // Loading the system's roots is slow, and fails where there are none.
-            http = http.tls_certs_only([]);
+        let mut clients = BTreeMap::new();
+        for kind in BTreeSet::from_iter(urls.iter().map(|url| UrlKind::of(url))) {
+            let http = (kind.client())
+                .read_timeout(LONGEST_HOLD)
+                .connector_layer(MapResponseLayer::new(note_connection))
+                .http1_only()
+                .build();
+            let http = http.map_err(|error| Error::Url(format!("{first} ({error})")))?;
+            clients.insert(kind, http);
         }
-        if urls.iter().all(|url| url.starts_with("http://127.0.0.1:")) {
-            // A proxy that the environment names would take a loopback address to mean its own
-            // machine.
-            http = http.no_proxy();
-        }
-
-        let http = http
-            .build()
-            .map_err(|error| Error::Url(format!("{first} ({error})")))?;
         Ok(urls
             .iter()
             .zip(Record::series())
             .map(|(&url, record)| Self {
                 record,
                 url: url.into(),
-                http: http.clone(),
+                http: clients[&UrlKind::of(url)].clone(),
                 authorization: None,
             })
             .collect())
@@ -114,6 +110,10 @@ impl Gateway {
 
     /// From now on, sends `token` with each request.
     pub fn set_token(&mut self, token: &str) -> Result<(), Error> {
+        if !UrlKind::of(&self.url).is_private() {
+            let why = "anyone on the way could read it; name that gateway by an https:// URL";
+            return Err(Error::Token(self.url.to_string(), why));
+        }
         let header = HeaderValue::try_from(format!("Bearer {token}"));
         let header = header.map_err(|_| {
             Error::Token(self.url.to_string(), "it has characters that no token has")

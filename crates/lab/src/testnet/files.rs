@@ -291,6 +291,7 @@ impl Files {
         // Validators that share a machine would each start a thread for every core.
         let cores = std::thread::available_parallelism()?.get();
         let threads = (2 * cores).div_ceil(self.nodes().len()).min(cores);
+        let gateways = Vec::from_iter(spec.gateways().map(|it| spec.key(it).key().address()));
         let config = lantern_node::Config {
             key: "key".into(),
             anchor: spec.anchor.clone(),
@@ -304,10 +305,14 @@ impl Files {
                     FULL_SIZE.. => lantern_node::default_disk_budget_mib(&self.config(node)),
                     _ => DISK_BUDGET_MIB,
                 }),
-            gateways: spec
-                .gateways()
-                .map(|gateway| spec.key(gateway).key().address())
-                .collect(),
+            vouches_from: if spec.vouches {
+                gateways.clone()
+            } else {
+                Vec::new()
+            },
+            gateways,
+            // The quicker on this processor.
+            signatures: <_>::default(),
             verify_threads: NonZeroU16::new(threads as u16),
             io_threads: NonZeroU16::new(threads.div_ceil(4).min(4) as u16),
             ..usual

@@ -132,6 +132,9 @@ pub struct Shape {
     /// The PostgreSQL database in which validators anchor their logs.
     #[arg(long, value_name = "URL")]
     anchor: Option<String>,
+    /// Validators take the gateways' vouches, as well as listing them.
+    #[arg(long)]
+    vouches: bool,
 }
 
 /// All that it takes to derive a network.
@@ -150,6 +153,9 @@ pub struct Spec {
     pub disk_budget_mib: Option<u32>,
     /// The database in which validators anchor their logs, if they do.
     pub anchor: Option<String>,
+    /// Whether validators take the gateways' vouches.
+    #[serde(default)]
+    pub vouches: bool,
     parameters: Parameters,
     /// The validators are dealt out to these in turn.
     validator_hosts: Vec<String>,
@@ -230,6 +236,7 @@ impl Shape {
             faulty,
             disk_budget_mib,
             anchor: self.anchor,
+            vouches: self.vouches,
             parameters,
             validator_hosts,
             gateway_hosts,

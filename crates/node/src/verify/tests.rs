@@ -33,10 +33,11 @@ pub(crate) fn hub() -> Hub {
             manifest: Digest::default(),
         },
     };
-    let gateways = [7, 8].map(|seed| key(seed).address()).into();
+    let gateways = [7, 8].map(|seed| key(seed).address());
     Hub::new(
         Config {
-            gateways,
+            gateways: gateways.into(),
+            vouches_from: vec![gateways[0]],
             ..Config::default()
         },
         Network::new(genesis).unwrap().into(),
@@ -221,6 +222,19 @@ fn a_batch_that_is_fenced_off_is_refused_before_its_signatures_are_checked() {
 fn a_strangers_vouch_is_not_used() {
     let hub = hub();
     assert!(!passes(&hub, &dial(&hub, 0, 0), forgery(&hub, 7, 2)));
+}
+
+/// Bug Z3315.
+#[test]
+fn a_gateway_that_is_only_listed_has_its_batch_checked_at_once_whatever_it_vouches() {
+    let (hub, _) = busy();
+    let gateway = connect(&hub, Source::Gateway(1), 1);
+    let [batch, vouch] = forgery(&hub, 7, 2);
+    for bytes in [may_wait(7), batch, vouch] {
+        send(&hub, &gateway, bytes);
+    }
+    let batch = try_next(&hub).expect("it waits for a vouch");
+    assert!(verify(&hub, batch).is_none(), "a forgery passed");
 }
 
 #[test]

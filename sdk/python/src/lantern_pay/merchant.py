@@ -5,11 +5,12 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import KW_ONLY, dataclass, field
 from http.client import HTTPException
+from ipaddress import ip_address
 from string import punctuation
 from typing import Any, Literal
 from urllib.error import HTTPError
-from urllib.parse import quote
-from urllib.request import Request, urlopen
+from urllib.parse import quote, urlsplit
+from urllib.request import ProxyHandler, Request, build_opener
 
 from .errors import MerchantError
 
@@ -48,10 +49,22 @@ class Payout:
     problem: str | None
 
 
+def _is_loopback(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
 class Merchant:
     """The service at `url`. Threads may share it. Its calls raise `MerchantError`."""
 
     def __init__(self, url: str, api_key: str, *, timeout: float = 90.0) -> None:
+        parts = urlsplit(url)
+        is_loopback = _is_loopback(parts.hostname or "")
+        if parts.scheme == "http" and not is_loopback:
+            raise ValueError("Anyone on the way could read the API key. Name the service by an https:// URL.")
+        self._opener = build_opener(ProxyHandler({} if is_loopback else None))
         self._url = url.rstrip("/")
         self._api_key = api_key.strip()
         if not (self._api_key.isascii() and self._api_key.isprintable()):
@@ -118,7 +131,7 @@ class Merchant:
         if key is not None:
             request.add_header("Idempotency-Key", key)
         try:
-            with urlopen(request, timeout=self._timeout) as response:
+            with self._opener.open(request, timeout=self._timeout) as response:
                 is_text = method == "GET" and response.headers.get_content_type() in _TEXT
                 return response.read().decode() if is_text else json.load(response)
         except HTTPError as refusal:
