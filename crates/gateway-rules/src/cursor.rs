@@ -36,19 +36,18 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let part = |(validator, place): &(_, Place)| {
-            let [needed, mark] =
-                [place.is_needed, place.is_marked].map(|it| if it { "0" } else { "" });
-            let Position { incarnation, index } = place.at;
-            format!("{validator}.{needed}{incarnation}.{mark}{index}")
-        };
-        let parts: Vec<_> = self.places.iter().map(part).collect();
-        if parts.is_empty() {
-            f.write_str("oldest")
-        } else {
-            let mark = if self.states_needs { "0" } else { "" };
-            write!(f, "{mark}{}", parts.join("-"))
+        if self.places.is_empty() {
+            return f.write_str("oldest");
         }
+        let zero_if = |is_set| if is_set { "0" } else { "" };
+        let mut before = zero_if(self.states_needs);
+        for (validator, place) in &self.places {
+            let [needed, mark] = [place.is_needed, place.is_marked].map(zero_if);
+            let Position { incarnation, index } = place.at;
+            write!(f, "{before}{validator}.{needed}{incarnation}.{mark}{index}")?;
+            before = "-";
+        }
+        Ok(())
     }
 }
 

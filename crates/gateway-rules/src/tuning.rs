@@ -558,9 +558,12 @@ pub mod feed {
     /// A poll that is unanswered for this long is taken as lost, and is made again.
     pub const POLL_TIMEOUT: Duration = Duration(3_000);
 
-    /// A slow source's notices are set aside for this long, so that the fast ones can deliver those
-    /// receipts first. Otherwise every validator would be asked for a busy account's receipts.
+    /// How long a slow source's notices wait for the supplier to deliver their receipts, before it may be asked for those.
+    /// A fast source's wait for two of the supplier's polls.
     pub const SLOW_NOTICE_DELAY: Duration = Duration(500);
+
+    /// How long a source that does not answer can keep the others from fetching: a round trip to the farthest.
+    pub const FETCH_TURN: Duration = Duration(250);
 
     /// How many bytes of a fast source's receipts may be copied for subscribers in a millisecond.
     /// The source may be Byzantine, and copying takes the thread that also handles votes.

@@ -1,7 +1,8 @@
 //! The stretches of one validator's feed that subscribers have yet to be shown, and the polls that read them.
 //!
 //! One poll reads on from one position, and serves every hole that begins at or after it. So however many holes
-//! there are, a validator has one poll at a time for them.
+//! there are, a validator has one poll at a time for them. One that is late is made again, but the first stays awaited.
+//! Otherwise a gateway that took too long over each page would drop them all, and never get on.
 
 use crate::{Ticket, context::RequestId, tuning::feed as tuning};
 use lantern_protocol::{Position, wire::MAX_WATCHED};
@@ -28,6 +29,7 @@ pub struct Loss {
 
 pub struct Poll {
     pub id: RequestId,
+    pub asked: Instant,
     pub from: Position,
     /// The subscribers whose accounts it asked about.
     pub tickets: Vec<Ticket>,
@@ -36,8 +38,9 @@ pub struct Poll {
 #[derive(Default)]
 pub struct Holes {
     pub open: BTreeMap<Ticket, Hole>,
-    poll: Option<Poll>,
-    /// When the latest poll was made.
+    /// The first and the latest poll since one was answered.
+    polls: Vec<Poll>,
+    /// When that one was made.
     asked_at: Instant,
     /// No poll is made before this.
     paused_until: Instant,
@@ -54,11 +57,24 @@ impl Holes {
     }
 
     pub fn is_ready(&self, now: Instant) -> bool {
-        !self.open.is_empty() && now >= self.paused_until
+        !self.open.is_empty() && !self.is_paused(now)
     }
 
     pub fn awaits(&self, id: RequestId) -> bool {
-        self.poll.as_ref().is_some_and(|poll| poll.id == id)
+        self.polls.iter().any(|poll| poll.id == id)
+    }
+
+    pub fn is_paused(&self, now: Instant) -> bool {
+        now < self.paused_until
+    }
+
+    /// Gives up every hole, unless a poll that may close them is under way.
+    pub fn take_idle(&mut self, now: Instant) -> BTreeMap<Ticket, Hole> {
+        if !self.polls.is_empty() && self.is_paused(now) {
+            return BTreeMap::new();
+        }
+        self.polls.clear();
+        std::mem::take(&mut self.open)
     }
 
     /// The subscribers that a poll from `from` serves, earliest hole first, of those whose holes
@@ -85,16 +101,18 @@ impl Holes {
             .collect()
     }
 
-    pub fn asked(&mut self, now: Instant, poll: Poll) {
-        self.poll = Some(poll);
-        self.asked_at = now;
-        self.paused_until = now + tuning::POLL_TIMEOUT;
+    pub fn asked(&mut self, poll: Poll) {
+        self.paused_until = poll.asked + tuning::POLL_TIMEOUT;
+        self.polls.truncate(1);
+        self.polls.push(poll);
     }
 
     /// Ends the poll, whose page stopped at `until`. Returns it with only those subscribers whose
     /// holes that page shortens.
-    pub fn answered(&mut self, until: Position, has_ended: bool, gap: bool) -> Poll {
-        let mut poll = self.poll.take().expect("only an awaited reply is heard");
+    pub fn answered(&mut self, id: RequestId, until: Position, has_ended: bool, gap: bool) -> Poll {
+        let poll = self.polls.drain(..).find(|poll| poll.id == id);
+        let mut poll = poll.expect("only an awaited reply is heard");
+        self.asked_at = poll.asked;
         poll.tickets.retain(|ticket| {
             (self.open.get(ticket))
                 .is_some_and(|hole| is_read_by(hole.from, poll.from, until, has_ended, gap))
@@ -113,7 +131,7 @@ impl Holes {
     }
 
     pub fn pause_until(&mut self, until: Instant) {
-        self.poll = None;
+        self.polls.clear();
         self.paused_until = until;
     }
 

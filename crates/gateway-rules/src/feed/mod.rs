@@ -3,10 +3,11 @@
 //! A payment is in the feed of every honest validator, unless that validator got it inside a
 //! checkpoint or has pruned it, and then the validator says so. We cannot know who is honest, so we
 //! follow them all: each is a *source*. That is cheap because they are asked only for *notices*,
-//! which name the payments to watched accounts in 24 bytes each. Receipts are fetched only for
-//! notices that a subscriber has not seen. A few *fast* sources are asked ten times a second, and
-//! deliver nearly everything. The rest are asked every two seconds, and deliver only what the fast
-//! ones hid.
+//! which name the payments to watched accounts in 24 bytes each. One source, the *supplier*, is
+//! asked ten times a second, and for the receipts of what it names. The others' notices only check on
+//! it: a few *fast* ones as often, and the rest every two seconds. One that names a payment which the
+//! supplier does not deliver waits for a [turn](turns) to fetch it. If that one is fast, and its page
+//! is the first to bring a payment, it becomes the supplier.
 //!
 //! Subscribers share one position in each feed, so an idle one costs nothing but its account in the
 //! polls. A stretch behind that position which one subscriber has yet to be shown is a
@@ -31,6 +32,7 @@ mod holes;
 mod room;
 mod source;
 mod subscriber;
+mod turns;
 mod vouches;
 
 use super::{
@@ -46,9 +48,10 @@ use lantern_protocol::{
 };
 use lantern_safety::Instant;
 use room::Room;
-use source::FeedSource;
+use source::{FeedSource, Role};
 use std::collections::{BTreeMap, BTreeSet};
 use subscriber::Subscribers;
+use turns::Turns;
 
 #[derive(Default)]
 pub struct Feed {
@@ -59,10 +62,14 @@ pub struct Feed {
     room: Room,
     /// One for each validator, in order, while anyone subscribes.
     sources: Vec<FeedSource>,
+    /// The first is the supplier.
     fast: Vec<ValidatorId>,
+    /// New payments have turns of their own, since anyone can bring a backlog.
+    news_turns: Turns,
+    backlog_turns: Turns,
     /// When each subscriber is next sent its cursor.
     heartbeats: BTreeSet<(Instant, Ticket)>,
-    /// The slow source whose backlog was read last.
+    /// The source whose backlog's notices were read last.
     last_backlog: usize,
     next_step: Instant,
 }
@@ -162,10 +169,22 @@ impl Feed {
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
-        let is_fast = self.fast.contains(&from);
+        let role = role_of(&self.fast, from);
         let source = &mut self.sources[usize::from(from)];
-        let news = source.hear(context.now, is_fast, &mut self.subscribers, id, reply);
-        source.fetch_due(context, &self.subscribers);
+        let is_due = source.is_fetching_due(id);
+        let news = source.hear(context.now, role, &mut self.subscribers, id, reply);
+        for turns in [&mut self.news_turns, &mut self.backlog_turns] {
+            turns.end(context.now, (from, id));
+        }
+        if is_due
+            && !news.is_empty()
+            && let Some(place) = self.fast.iter().position(|&it| it == from)
+        {
+            self.fast.swap(0, place);
+        }
+        if self.fast.first() == Some(&from) {
+            source.fetch_due(context, &self.subscribers);
+        }
 
         for (ticket, bundles) in news {
             self.emit(context, ticket, bundles);
@@ -270,23 +289,53 @@ impl Feed {
     }
 
     fn poll(&mut self, context: &mut Context) {
+        let (now, subscribers) = (context.now, &self.subscribers);
+        let (mut with_news, mut with_old_news) = (Vec::new(), Vec::new());
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
-            let is_fast = self.fast.contains(&validator);
-            source.watch(context, is_fast, &self.subscribers);
-            source.fetch_due(context, &self.subscribers);
-            if is_fast {
-                source.read_backlog(context, true, &self.subscribers);
+            let role = role_of(&self.fast, validator);
+            source.watch(context, role, subscribers);
+            if role == Role::Supplier {
+                source.fetch_due(context, subscribers);
+                source.read_backlog(context, role, true, subscribers);
+            } else {
+                source.defer_due(now);
+                with_news.extend(source.has_news(now).then_some(validator));
+                with_old_news.extend(source.has_old_news(now).then_some(validator));
+            }
+        }
+
+        while self.news_turns.is_free(now)
+            && let Some(next) = self.news_turns.next(context, &mut with_news, &self.fast)
+        {
+            let (source, role) = (
+                &mut self.sources[usize::from(next)],
+                role_of(&self.fast, next),
+            );
+            if let Some(id) = source.fetch_news(context, role, subscribers) {
+                self.news_turns.begin(now, next, id);
+            }
+        }
+        while self.backlog_turns.is_free(now)
+            && let Some(next) = self
+                .backlog_turns
+                .next(context, &mut with_old_news, &self.fast)
+        {
+            let (source, role) = (
+                &mut self.sources[usize::from(next)],
+                role_of(&self.fast, next),
+            );
+            if let Some(id) = source.read_backlog(context, role, true, subscribers) {
+                self.backlog_turns.begin(now, next, id);
             }
         }
 
         // An old stretch of a feed is read from the validator's disk, and anyone can ask for one with an old
-        // cursor. So the slow sources take turns, and together they are asked once a step.
+        // cursor. So the sources take turns at its notices too, and together they are asked once a step.
         let count = self.sources.len();
-        for next in (self.last_backlog + 1..)
-            .take(count)
-            .map(|turn| turn % count)
-        {
-            if self.sources[next].read_backlog(context, false, &self.subscribers) {
+        for next in (self.last_backlog + 1..).take(count).map(|it| it % count) {
+            let role = role_of(&self.fast, next as ValidatorId);
+            let asked = self.sources[next].read_backlog(context, role, false, subscribers);
+            if asked.is_some() {
                 self.last_backlog = next;
                 break;
             }
@@ -374,5 +423,13 @@ impl Feed {
         context
             .effects
             .push_back(Effect::Payments { ticket, event });
+    }
+}
+
+fn role_of(fast: &[ValidatorId], validator: ValidatorId) -> Role {
+    match fast.iter().position(|&it| it == validator) {
+        Some(0) => Role::Supplier,
+        Some(_) => Role::Fast,
+        None => Role::Slow,
     }
 }

@@ -25,16 +25,31 @@ use lantern_protocol::{
 use lantern_safety::{Duration, Instant};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// What a source is used for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// It is asked often what is new, and at once for the receipts.
+    Supplier,
+    /// It is asked as often, so that a supplier that is late is soon found out.
+    Fast,
+    Slow,
+}
+
 /// The poll that asks what is new.
 enum Watch {
     PausedUntil(Instant),
     Asked {
         id: RequestId,
         at: Instant,
+        again: Instant,
     },
+    /// The page is held until its payments have come from elsewhere, or it is this source's turn to fetch them.
     Answered {
+        /// Without the notices that have been found to be seen, which took so many `lookups`.
         page: Notices,
+        lookups: usize,
         asked: Instant,
+        /// From when it wants that turn.
         until: Instant,
     },
 }
@@ -67,6 +82,10 @@ pub struct FeedSource {
     due: Holes,
     /// Holes that came with a cursor, and any others that can wait.
     backlog: Holes,
+    /// From when the backlog wants a turn to fetch receipts.
+    wants_turn: Option<Instant>,
+    /// The page of its notices that showed something new. It is judged only in that turn, since others may bring it all.
+    old_news: Option<(RequestId, Notices)>,
     /// How far the sweep of the backlog has come, and whether the next poll belongs to it.
     sweep: Position,
     is_sweeping: bool,
@@ -96,6 +115,8 @@ impl FeedSource {
             hurried: None,
             due: Holes::default(),
             backlog: Holes::default(),
+            wants_turn: None,
+            old_news: None,
             sweep: Position::default(),
             is_sweeping: false,
             losses: BTreeMap::new(),
@@ -309,42 +330,82 @@ impl FeedSource {
     }
 
     /// Asks what is new, if it is time to.
-    pub fn watch(&mut self, context: &mut Context, is_fast: bool, subscribers: &Subscribers) {
+    pub fn watch(&mut self, context: &mut Context, role: Role, subscribers: &Subscribers) {
         let now = context.now;
-        self.process_notices(now, is_fast, subscribers);
+        self.review_notices(now, role, subscribers);
 
         // Anyone can bring audits about, so they hurry a source no more often than they are judged.
         let is_hurried = self.hurried.is_some_and(|at| at < now)
             && (self.ended).is_some_and(|at| now >= at + tuning::AUDITED_HEARTBEAT_INTERVAL);
         let is_due = match self.watch {
             Watch::PausedUntil(time) => now >= time || is_hurried,
-            Watch::Asked { at, .. } => now >= at + tuning::POLL_TIMEOUT,
+            Watch::Asked { again, .. } => now >= again,
             Watch::Answered { .. } => false,
         };
         let Some(from) = self.position.filter(|_| is_due) else {
             return;
         };
 
-        self.hurried.take_if(|at| *at < now);
-        self.latecomers.clear();
-        self.watch = if context.peers.is_up(self.validator) {
-            let request = Request::Notices {
-                recipients: subscribers.prefixes(),
-                from: self.as_asked(from),
-            };
-            Watch::Asked {
-                id: context.ask(vec![self.validator], request),
-                at: now,
+        // A poll that is made again keeps its id and its date, so that a late page still counts.
+        let (id, at) = match self.watch {
+            Watch::Asked { id, at, .. } => {
+                self.latecomers.retain(|&it| subscribers.contains(it));
+                (Some(id), at)
             }
-        } else {
-            Watch::PausedUntil(now)
+            _ => {
+                self.hurried.take_if(|at| *at < now);
+                self.latecomers.clear();
+                (None, now)
+            }
         };
+        if !context.peers.is_up(self.validator) {
+            self.watch = Watch::PausedUntil(now);
+            return;
+        }
+
+        let id = id.unwrap_or_else(|| context.next_id());
+        let request = Request::Notices {
+            recipients: subscribers.prefixes(),
+            from: self.as_asked(from),
+        };
+        context.ask_again(id, vec![self.validator], request);
+        let again = now + tuning::POLL_TIMEOUT;
+        self.watch = Watch::Asked { id, at, again };
+    }
+
+    /// Whether it has named payments that the supplier has had its time to deliver, and has not.
+    pub fn has_news(&self, now: Instant) -> bool {
+        matches!(self.watch, Watch::Answered { until, .. } if now >= until)
+            && !self.due.is_paused(now)
+    }
+
+    /// Asks for those, unless it turns out that nobody can take them.
+    pub fn fetch_news(
+        &mut self,
+        context: &mut Context,
+        role: Role,
+        subscribers: &Subscribers,
+    ) -> Option<RequestId> {
+        self.process_notices(context.now, role, subscribers);
+        self.fetch_due(context, subscribers)
+    }
+
+    /// Moves to the backlog what one page of receipts has left undone. Others may bring that, so it is read as notices.
+    pub fn defer_due(&mut self, now: Instant) {
+        for (ticket, hole) in self.due.take_idle(now) {
+            let has_news = false;
+            self.backlog.add(ticket, Hole { has_news, ..hole });
+        }
     }
 
     /// Asks for the receipts of new notices.
-    pub fn fetch_due(&mut self, context: &mut Context, subscribers: &Subscribers) {
+    pub fn fetch_due(
+        &mut self,
+        context: &mut Context,
+        subscribers: &Subscribers,
+    ) -> Option<RequestId> {
         if !self.due.is_ready(context.now) || !context.peers.is_up(self.validator) {
-            return;
+            return None;
         }
 
         let from = self
@@ -360,11 +421,18 @@ impl FeedSource {
             from: self.as_asked(from),
         };
         let id = context.ask(vec![self.validator], request);
-        self.due.asked(context.now, Poll { id, from, tickets });
+        let asked = context.now;
+        self.due.asked(Poll {
+            id,
+            asked,
+            from,
+            tickets,
+        });
+        Some(id)
     }
 
-    /// Asks for a page of the backlog, and returns whether it did. Unless it may ask for `receipts` in any case,
-    /// it asks for notices until they show something new.
+    /// Asks for a page of the backlog, if it can. Only the supplier always asks for receipts. Any other source asks for
+    /// notices until they show something new, and then waits until it `has_turn`.
     ///
     /// Every other poll sweeps up the feed, and so reaches each hole within one pass, however many there are.
     /// The rest go to the newest hole, so that a short absence need not wait for that. Holes of former incarnations have no
@@ -372,14 +440,25 @@ impl FeedSource {
     pub fn read_backlog(
         &mut self,
         context: &mut Context,
-        receipts: bool,
+        role: Role,
+        has_turn: bool,
         subscribers: &Subscribers,
-    ) -> bool {
-        if !self.backlog.is_ready(context.now)
+    ) -> Option<RequestId> {
+        let receipts = role == Role::Supplier;
+        if has_turn {
+            self.wants_turn = None;
+            let held = self.old_news.take();
+            if let Some((id, page)) = held.filter(|(id, _)| self.backlog.awaits(*id)) {
+                self.take_old_notices(subscribers, id, &page);
+                self.backlog.pause_until(context.now);
+            }
+        }
+        if self.wants_turn.is_some()
+            || !self.backlog.is_ready(context.now)
             || !self.has_position()
             || !context.peers.is_up(self.validator)
         {
-            return false;
+            return None;
         }
 
         let incarnation = self.incarnation;
@@ -408,9 +487,11 @@ impl FeedSource {
         } else {
             (current.min_by_key(|hole| (hole.from < self.sweep, hole.from))).or(former)
         };
-        let Some(first @ &Hole { from, has_news, .. }) = first else {
-            return false;
-        };
+        let first @ &Hole { from, has_news, .. } = first?;
+        if has_news && !receipts && !has_turn {
+            self.wants_turn = Some(context.now);
+            return None;
+        }
         let is_former = is_former(first);
         self.is_sweeping = !self.is_sweeping && !is_former;
         if let Some((since, client, _)) = next.filter(|_| is_former) {
@@ -435,15 +516,29 @@ impl FeedSource {
             }
         };
         let id = context.ask(vec![self.validator], request);
-        self.backlog.asked(context.now, Poll { id, from, tickets });
-        true
+        let asked = context.now;
+        self.backlog.asked(Poll {
+            id,
+            asked,
+            from,
+            tickets,
+        });
+        Some(id)
+    }
+
+    pub fn has_old_news(&self, now: Instant) -> bool {
+        self.wants_turn.is_some_and(|from| now >= from)
+    }
+
+    pub fn is_fetching_due(&self, id: RequestId) -> bool {
+        self.due.awaits(id)
     }
 
     /// Takes an awaited reply. Returns the subscribers who have new receipts, each with those.
     pub fn hear(
         &mut self,
         now: Instant,
-        is_fast: bool,
+        role: Role,
         subscribers: &mut Subscribers,
         id: RequestId,
         reply: Reply,
@@ -468,25 +563,32 @@ impl FeedSource {
 
         match (reply, &self.watch) {
             (Reply::Payments(page), _) if is_due || is_backlog => {
-                return self.take_receipts(now, is_fast, subscribers, is_due, &page);
+                return self.take_receipts(now, role, subscribers, id, &page);
             }
             (Reply::Notices(page), _) if is_backlog => {
-                self.take_old_notices(now, subscribers, &page)
+                let is_waiting = |ticket| self.backlog.open.contains_key(&ticket);
+                if subscribers.lacking(&page.notices, is_waiting).is_empty() {
+                    self.take_old_notices(subscribers, id, &page);
+                    self.backlog.pause_until(now + tuning::FAST_POLL_INTERVAL);
+                } else {
+                    self.wants_turn = Some(now + tuning::SLOW_NOTICE_DELAY);
+                    self.old_news = Some((id, page));
+                }
             }
             _ if is_due => self.due.pause_until(now + tuning::SLOW_PAUSE),
             _ if is_backlog => self.backlog.pause_until(now + tuning::SLOW_PAUSE),
             (Reply::Notices(page), &Watch::Asked { at, .. }) => {
-                let grace = if is_fast || page.notices.is_empty() {
-                    Duration::ZERO
-                } else {
-                    tuning::SLOW_NOTICE_DELAY
+                let grace = match role {
+                    Role::Slow => tuning::SLOW_NOTICE_DELAY,
+                    _ => tuning::FAST_POLL_INTERVAL * 2,
                 };
                 self.watch = Watch::Answered {
                     page,
+                    lookups: 0,
                     asked: at,
                     until: now + grace,
                 };
-                self.process_notices(now, is_fast, subscribers);
+                self.review_notices(now, role, subscribers);
             }
             _ => self.watch = Watch::PausedUntil(now + tuning::SLOW_PAUSE),
         }
@@ -527,16 +629,22 @@ impl FeedSource {
         }
     }
 
-    /// Once the watch's notices have waited their delay, moves the position past them. Opens a hole
-    /// for each subscriber that has not seen one of them, or that subscribed too late to be asked
-    /// about.
-    fn process_notices(&mut self, now: Instant, is_fast: bool, subscribers: &Subscribers) {
-        let Watch::Answered { page, asked, until } = &self.watch else {
+    /// Takes the watch's page, if its payments have all been seen, or if this is the supplier.
+    fn review_notices(&mut self, now: Instant, role: Role, subscribers: &Subscribers) {
+        if let Watch::Answered { page, lookups, .. } = &mut self.watch {
+            subscribers.drop_seen(&mut page.notices, lookups);
+            if page.notices.is_empty() || role == Role::Supplier {
+                self.process_notices(now, role, subscribers);
+            }
+        }
+    }
+
+    /// Moves the position past the watch's notices. Opens a hole for each subscriber that has not seen one of them, or that
+    /// subscribed too late to be asked about.
+    fn process_notices(&mut self, now: Instant, role: Role, subscribers: &Subscribers) {
+        let Watch::Answered { page, asked, .. } = &self.watch else {
             return;
         };
-        if now < *until {
-            return;
-        }
 
         let from = self
             .position
@@ -575,7 +683,12 @@ impl FeedSource {
         });
 
         for ticket in subscribers.lacking(&page.notices, is_served) {
-            self.due.add(ticket, hole);
+            if subscribers.is_paused(ticket) && role != Role::Supplier {
+                let has_news = false;
+                self.backlog.add(ticket, Hole { has_news, ..hole });
+            } else {
+                self.due.add(ticket, hole);
+            }
         }
 
         let latecomers = (self.latecomers.drain(..))
@@ -586,7 +699,7 @@ impl FeedSource {
         };
         for (ticket, from) in latecomers.map(|ticket| (ticket, from)).chain(unasked) {
             if from != page.until {
-                let is_due = is_fast && is_in_page(from);
+                let is_due = role == Role::Supplier && is_in_page(from);
                 let holes = if is_due {
                     &mut self.due
                 } else {
@@ -608,7 +721,7 @@ impl FeedSource {
         if page.until >= page.end {
             self.ended = Some(*asked);
             next = *asked
-                + if is_fast {
+                + if role != Role::Slow {
                     tuning::FAST_POLL_INTERVAL
                 } else {
                     tuning::SLOW_POLL_INTERVAL
@@ -627,31 +740,32 @@ impl FeedSource {
     fn take_receipts(
         &mut self,
         now: Instant,
-        is_fast: bool,
+        role: Role,
         subscribers: &mut Subscribers,
-        is_due: bool,
+        id: RequestId,
         page: &Payments,
     ) -> Vec<(Ticket, Vec<Bundle>)> {
+        let is_due = self.due.awaits(id);
         let has_ended = page.until >= page.end;
         let holes = if is_due {
             &mut self.due
         } else {
             &mut self.backlog
         };
-        let poll = holes.answered(page.until, has_ended, page.gap);
+        let poll = holes.answered(id, page.until, has_ended, page.gap);
         let shared = subscribers.share(&page.bundles, &poll.tickets);
         let lost = Vec::from_iter(
             (shared.served.iter().filter(|_| page.gap))
                 .map(|&(ticket, _)| (ticket, holes.loss(ticket, &poll))),
         );
 
-        for (ticket, _) in &shared.served {
+        for (ticket, news) in &shared.served {
             holes.advance(*ticket, page.until, page.end);
             if let Some(hole) = holes.open.get_mut(ticket).filter(|_| !is_due) {
-                hole.has_news = false;
+                hole.has_news = !news.is_empty();
             }
         }
-        let pause = if is_fast {
+        let pause = if role != Role::Slow {
             Duration((shared.bytes / tuning::FAST_BYTES_PER_MILLI) as u64)
         } else {
             Duration((shared.bytes / tuning::SLOW_BYTES_PER_MILLI) as u64) + tuning::SLOW_PAUSE
@@ -679,9 +793,9 @@ impl FeedSource {
             .collect()
     }
 
-    fn take_old_notices(&mut self, now: Instant, subscribers: &Subscribers, page: &Notices) {
+    fn take_old_notices(&mut self, subscribers: &Subscribers, id: RequestId, page: &Notices) {
         let has_ended = page.until >= page.end;
-        let mut poll = self.backlog.answered(page.until, has_ended, page.gap);
+        let mut poll = self.backlog.answered(id, page.until, has_ended, page.gap);
         poll.tickets.sort_unstable();
         let lacking = subscribers.lacking(&page.notices, |ticket| {
             poll.tickets.binary_search(&ticket).is_ok()
@@ -701,7 +815,6 @@ impl FeedSource {
             }
             self.backlog.advance(ticket, page.until, page.end);
         }
-        self.backlog.pause_until(now + tuning::FAST_POLL_INTERVAL);
     }
 
     fn lose(&mut self, ticket: Ticket, new: Loss) {

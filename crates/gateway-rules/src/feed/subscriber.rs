@@ -185,6 +185,23 @@ impl Subscribers {
         accounts.into_iter().collect()
     }
 
+    /// Drops from the end of `notices` those that all who follow their accounts have seen. It adds to `lookups`, and
+    /// stops at one page's bound on those.
+    pub fn drop_seen(&self, notices: &mut Vec<Notice>, lookups: &mut usize) {
+        let mut is_seen = |notice: &mut Notice| {
+            self.watchers(notice.recipient).all(|ticket| {
+                *lookups += 1;
+                *lookups <= tuning::LOOKUPS_PER_PAGE && self.all[&ticket].has_seen(notice.name)
+            })
+        };
+        while notices.pop_if(&mut is_seen).is_some() {}
+    }
+
+    fn watchers(&self, prefix: u64) -> impl Iterator<Item = Ticket> {
+        let all = (prefix, Ticket::MIN)..=(prefix, Ticket::MAX);
+        self.by_prefix.range(all).map(|&(_, ticket)| ticket)
+    }
+
     /// Of the subscribers that are `wanted`, those who have not seen all the `notices` for their accounts.
     pub fn lacking(&self, notices: &[Notice], wanted: impl Fn(Ticket) -> bool) -> BTreeSet<Ticket> {
         let mut notices = notices.to_vec();
@@ -197,11 +214,7 @@ impl Subscribers {
         let mut lacking = BTreeSet::new();
         let mut lookups = 0;
         for notices in accounts {
-            let prefix = notices[0].recipient;
-            let watchers = self
-                .by_prefix
-                .range((prefix, Ticket::MIN)..=(prefix, Ticket::MAX));
-            for &(_, ticket) in watchers.filter(|(_, ticket)| wanted(*ticket)) {
+            for ticket in self.watchers(notices[0].recipient).filter(|&it| wanted(it)) {
                 lookups += notices.len();
                 let subscriber = &self.all[&ticket];
                 if lookups > tuning::LOOKUPS_PER_PAGE

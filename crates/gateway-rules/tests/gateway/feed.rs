@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 const SHOP: u64 = 1_000_000;
 
-fn subscribe(world: &mut World, gateway: usize, ticket: Ticket, cursor: Option<&str>) {
+pub fn subscribe(world: &mut World, gateway: usize, ticket: Ticket, cursor: Option<&str>) {
     let cursor = cursor.map(|text| text.parse().unwrap());
     world.input(
         gateway,
@@ -24,7 +24,7 @@ fn subscribe(world: &mut World, gateway: usize, ticket: Ticket, cursor: Option<&
 }
 
 /// Pays the shop ten times a second, each time a new amount.
-fn trade(world: &mut World, payments: u64) {
+pub fn trade(world: &mut World, payments: u64) {
     for _ in 0..payments {
         world.submit(
             0,
@@ -45,7 +45,7 @@ fn events(world: &World, wanted: Ticket) -> impl Iterator<Item = &PaymentEvent> 
     })
 }
 
-fn amounts(world: &World, ticket: Ticket) -> Vec<u64> {
+pub fn amounts(world: &World, ticket: Ticket) -> Vec<u64> {
     let bundles = events(world, ticket).flat_map(|event| &event.bundles);
     let verified = bundles.inspect(|bundle| bundle.verify(&world.network).unwrap());
     verified
@@ -54,7 +54,7 @@ fn amounts(world: &World, ticket: Ticket) -> Vec<u64> {
         .collect()
 }
 
-fn assert_none_missed(world: &World, tickets: &[Ticket]) {
+pub fn assert_none_missed(world: &World, tickets: &[Ticket]) {
     let paid = world
         .confirmed
         .iter()
@@ -257,7 +257,17 @@ fn liars_cannot_raise_a_false_gap() {
     assert_none_missed(&world, &[1]);
 }
 
-fn asked_for_receipts(world: &World) -> BTreeSet<usize> {
+/// The fast sources: those that have been asked what is new at least half as often as any.
+fn polled_often(world: &World) -> BTreeSet<usize> {
+    let mut polls = vec![0; world.validators.len()];
+    for (to, request) in world.requests() {
+        polls[usize::from(to[0])] += usize::from(matches!(request, Request::Notices { .. }));
+    }
+    let most = *polls.iter().max().unwrap();
+    BTreeSet::from_iter((0..polls.len()).filter(|&it| 2 * polls[it] >= most))
+}
+
+pub fn asked_for_receipts(world: &World) -> BTreeSet<usize> {
     let polls = world
         .requests()
         .filter(|(_, request)| matches!(request, Request::Payments { .. }));
@@ -265,16 +275,17 @@ fn asked_for_receipts(world: &World) -> BTreeSet<usize> {
 }
 
 #[test]
-fn four_liars_cannot_hide_a_payment_although_they_are_all_that_the_gateway_takes_receipts_from() {
+fn four_liars_cannot_hide_a_payment_although_they_are_all_that_the_gateway_polls_often() {
     let mut world = World::new(13, 20);
     subscribe(&mut world, 1, 1, None);
     trade(&mut world, 50);
-    let trusted = asked_for_receipts(&world);
     assert_eq!(
-        trusted.len(),
-        4,
-        "while those are honest, nobody else is asked for a receipt"
+        asked_for_receipts(&world).len(),
+        1,
+        "while that one is honest, nobody else is asked for a receipt"
     );
+    let trusted = polled_often(&world);
+    assert_eq!(trusted.len(), 4);
 
     trusted
         .into_iter()
@@ -536,7 +547,7 @@ fn amid_random_losses_restarts_and_liars_no_payment_is_missed_without_a_gap() {
 }
 
 #[test]
-fn subscribers_cost_no_read_while_nothing_is_lost() {
+fn subscribers_that_have_caught_up_cost_no_read() {
     let reads = |world: &World| {
         let ids = world.requests().filter_map(|(_, request)| match request {
             Request::Read(read) => Some(read.id()),
@@ -549,8 +560,12 @@ fn subscribers_cost_no_read_while_nothing_is_lost() {
         subscribe(&mut world, 1, ticket, None);
         trade(&mut world, 4);
     }
+    assert!(reads(&world) <= 4, "{}", reads(&world));
+    world.run(15_000);
+    let before = reads(&world);
+    trade(&mut world, 100);
     world.run(120_000);
-    assert_eq!(reads(&world), 0);
+    assert_eq!(reads(&world), before);
 }
 
 /// No audit can pass, since one is dark and two have lost their feeds. The fourth vouches, and then loses its own.
@@ -1240,6 +1255,7 @@ fn a_second_restore_that_brings_the_newer_disk_back_hides_no_payment() {
         trade(&mut world, 1);
     }
     world.run(3_000);
+    let fast = polled_often(&world);
     world.effects.clear();
 
     subscribe(&mut world, 1, 1, Some("oldest"));
@@ -1252,9 +1268,10 @@ fn a_second_restore_that_brings_the_newer_disk_back_hides_no_payment() {
         let is_backlog = matches!(request, Request::Payments { from, .. } if from.index < 100);
         is_backlog.then(|| usize::from(to[0]))
     });
-    let [restored, liar] = Vec::from_iter(BTreeSet::from_iter(asked))[..] else {
-        panic!("two sources are fast");
+    let [restored] = Vec::from_iter(BTreeSet::from_iter(asked))[..] else {
+        panic!("one source supplies the backlog");
     };
+    let liar = fast.into_iter().find(|&it| it != restored).unwrap();
     world.validators[liar].role = Role::Censor;
     world.validators[restored].restore(153);
     world.run(100);

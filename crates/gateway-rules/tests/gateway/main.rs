@@ -10,6 +10,7 @@ mod crowds;
 mod cut_off;
 mod draining;
 mod feed;
+mod feed_load;
 mod haste;
 mod hidden_overload;
 mod holding;

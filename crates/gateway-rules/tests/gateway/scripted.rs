@@ -84,6 +84,8 @@ pub struct Scripted {
     pub pages_lost_from: u64,
     /// Whether the same goes for all its pages of notices.
     pub loses_notices: bool,
+    /// Whether each page of notices also names a payment that was never made.
+    pub invents_notices: bool,
     /// Whether it flags its answers to reads as undecided.
     pub is_undecided: bool,
     /// The order in which it settled transfers, and how far it had come at each read of each incarnation.
@@ -137,6 +139,7 @@ impl Scripted {
             stuffing: Vec::new(),
             pages_lost_from: u64::MAX,
             loses_notices: false,
+            invents_notices: false,
             is_undecided: false,
             places: BTreeMap::new(),
             read_places: BTreeMap::new(),
@@ -232,8 +235,10 @@ impl Scripted {
                     from,
                 );
                 let inclusions = page.bundles.iter().flat_map(|bundle| &bundle.inclusions);
+                let invented = recipients.first().filter(|_| self.invents_notices);
                 let notices = inclusions
                     .map(|inclusion| Notice::of(&inclusion.transfer))
+                    .chain(invented.map(|&recipient| Notice { recipient, name: 0 }))
                     .collect();
                 Some(Reply::Notices(Notices {
                     notices,

@@ -40,6 +40,15 @@ pub struct World {
     pub standing: (usize, Millis),
     /// Whether all that the gateways tell each other is lost.
     pub are_siblings_cut: bool,
+    /// The gateways check pages of receipts one at a time: how long each certificate takes, until when they are busy with
+    /// that, and how many they have been sent.
+    pub check_ms: Millis,
+    pub checking_until: Millis,
+    pub checked: usize,
+    /// How long a validator takes to make a receipt, apart from all else that it does, and how many each has been asked for.
+    pub lookup_ms: Millis,
+    pub looked_up: Vec<usize>,
+    looking_until: Vec<Millis>,
     busy_until_us: Vec<u64>,
     packets: BTreeMap<(Millis, usize), Packet>,
     sent: usize,
@@ -103,6 +112,12 @@ impl World {
             standing: (0, 0),
             laggard: (0, 0),
             boaster: (0, 0),
+            check_ms: 0,
+            checking_until: 0,
+            checked: 0,
+            lookup_ms: 0,
+            looked_up: vec![0; size.into()],
+            looking_until: vec![0; size.into()],
             busy_until_us: vec![0; size.into()],
             network,
             now: 0,
@@ -312,8 +327,21 @@ impl World {
         };
         self.validators[at].now = self.now;
         if let Some(reply) = self.validators[at].answer(ask) {
+            let mut due = self.now + self.round_trips[at] / 2;
+            if let Reply::Receipt(_) = reply {
+                self.looked_up[at] += 1;
+                due = due.max(self.looking_until[at]) + self.lookup_ms;
+                self.looking_until[at] = due;
+            }
+            if let Reply::Payments(page) = &reply {
+                self.checked += page.bundles.len();
+                if self.check_ms > 0 {
+                    due = due.max(self.checking_until) + self.check_ms * page.bundles.len() as u64;
+                    self.checking_until = due;
+                }
+            }
             self.post(
-                self.now + self.round_trips[at] / 2,
+                due,
                 Packet::Reply(gateway, validator, ReplyFrame { id, reply }),
             );
         }
