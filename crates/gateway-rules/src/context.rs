@@ -1,8 +1,8 @@
 //! What every part of the gateway shares: the time, the peers, the clients and the queue of effects.
 
 use super::{
-    Effect, Failure, Meter, Quorum, Response, Settings, Ticket, clients::Clients, peers::Peers,
-    rests::Rests, siblings::Siblings,
+    Effect, Failure, Meter, Quorum, Response, Settings, Ticket, clients::Clients, owed::Owed,
+    peers::Peers, rests::Rests, siblings::Siblings,
 };
 use crate::Time;
 use lantern_protocol::{
@@ -23,6 +23,7 @@ pub struct Context {
     /// The time of day. Only headers carry it.
     pub wall: WallTime,
     pub peers: Peers,
+    pub owed: Owed,
     pub clients: Clients,
     pub rests: Rests,
     pub siblings: Siblings,
@@ -49,6 +50,7 @@ impl Context {
             settings,
             now: Instant::ZERO,
             wall: WallTime::ZERO,
+            owed: Owed::default(),
             clients: Clients::default(),
             effects: VecDeque::new(),
             meter: Meter::default(),
@@ -110,6 +112,9 @@ impl Context {
     /// Sends a request whose answers belong with those of an earlier one. It leaves out whoever could not decode it.
     pub fn ask_again(&mut self, id: RequestId, mut to: Vec<ValidatorId>, request: Request) {
         to.retain(|&validator| self.peers.speaks(validator, request.version()));
+        if let Request::Receipt(_) = request {
+            self.owed.ask(self.now, id, &mut to);
+        }
         if !to.is_empty() {
             self.effects.push_back(Effect::Send {
                 to,

@@ -24,6 +24,7 @@ mod lanes;
 mod long_turns;
 mod lookups;
 mod meter;
+mod owed;
 mod pace;
 mod peers;
 mod pool;
@@ -362,6 +363,7 @@ impl Gateway {
             return;
         }
 
+        context.owed.hear(from, id);
         match reply {
             Reply::Relayed(relayed) => relay::carry(context, from, relayed),
             reply if self.quorum_calls.awaits(id) => {

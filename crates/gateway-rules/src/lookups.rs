@@ -242,6 +242,9 @@ impl Lookups {
         // Those that only wait for an archive must leave room for the rest.
         let mut may_linger = tuning::MAX_OPEN / 2;
 
+        let wait = (tuning::DISK_TIME + round_trip * 2).min(CALLER_TIMEOUT / 4);
+        context.owed.review(context.now, &context.peers, wait);
+
         let mut found = Vec::new();
         self.open.retain(|&id, lookup| {
             if lookup.receipt.is_none() && is_needless(lookup.slot, &self.wanted[&lookup.slot]) {
@@ -249,7 +252,6 @@ impl Lookups {
                 return false;
             }
 
-            let wait = (tuning::DISK_TIME + round_trip * 2).min(CALLER_TIMEOUT / 4);
             let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], wait) else {
                 return true;
             };
@@ -320,13 +322,15 @@ impl Lookups {
     /// Asks a few of the validators that said the slot is settled, or else a few that are prompt.
     fn start(&mut self, context: &mut Context, slot: Slot) {
         let hints = self.wanted[&slot].hints.clone();
-        let likely = if hints.is_empty() {
+        let mut likely = if hints.is_empty() {
             context.peers.prompt(context.now)
         } else {
             hints
         };
+        let id = context.next_id();
+        context.owed.sift(context.now, id, &mut likely);
         let asked = draw(context, likely, tuning::FIRST_FANOUT);
-        let id = context.ask(asked.clone(), Request::Receipt(slot));
+        context.ask_again(id, asked.clone(), Request::Receipt(slot));
 
         let lookup = Lookup {
             slot,
@@ -417,9 +421,13 @@ impl Lookup {
         }
 
         if has_waited || (all_answered && self.widened.is_none()) {
-            let silent = self.silent(context);
+            let mut silent = self.silent(context);
+            context.owed.sift(context.now, id, &mut silent);
             let more = if is_unconfirmed {
                 draw(context, silent, 2 * tuning::FIRST_FANOUT - self.asked.len())
+            } else if denials == 0 && self.not_kept.is_empty() {
+                // The receipt may only be slow to make, and then everyone would make it.
+                draw(context, silent, tuning::FIRST_FANOUT)
             } else {
                 silent
             };

@@ -505,6 +505,9 @@ pub mod lookups {
     /// The most lookups under way, since each costs the validators that it asks a batch's hashes.
     pub const MAX_OPEN: usize = 128;
 
+    /// A validator that owes more receipts than this beyond their time is behind. A few may merely have been lost.
+    pub const MAX_OVERDUE: usize = 8;
+
     /// The most requests that can wait for one slot. Each gets its own copy of the receipt.
     pub const MAX_ASKERS: usize = 64;
 

@@ -26,6 +26,13 @@ pub fn thread_time() -> Duration {
         .expect("a thread's time is not negative")
 }
 
+/// Lowers this thread's priority to `niceness`. Only Linux gives each thread one of its own.
+pub fn give_way(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        rustix::process::setpriority_process(None, niceness).ok();
+    }
+}
+
 /// Claims a port without listening yet, even if the connections of an earlier process still linger on it.
 pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() {

@@ -5,9 +5,10 @@
 
 use crate::{
     fair::Lane,
-    hub::{Hub, Work, give_way},
+    hub::{Hub, Work},
 };
 use lantern_compact::Directory;
+use lantern_net::give_way;
 use lantern_protocol::Address;
 use lantern_validator_rules::Validator;
 use parking_lot::Mutex;

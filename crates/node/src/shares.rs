@@ -9,9 +9,9 @@
 use crate::{
     callers::Connected,
     fair::{Class, FairQueue},
-    hub::{Hub, Work, give_way},
+    hub::{Hub, Work},
 };
-use lantern_net::{Budget, Grant, thread_time};
+use lantern_net::{Budget, Grant, give_way, thread_time};
 use lantern_protocol::{
     BlsSignature, Invalid, Verify as _, decode,
     wire::{Delivery, MAX_FRAME, Reply, ReplyFrame, Request, RequestFrame},

@@ -211,3 +211,42 @@ fn the_earliest_receipt_is_that_of_a_quorum_whatever_a_liar_shows() {
     world.validators[3].keeps = false;
     assert_eq!(earliest(&mut world), Err(Code::ReceiptExpired));
 }
+
+/// Bugs Z2123 and Z2124. A receipt takes a validator 50 ms, and one client keeps 32 lookups under way.
+#[test]
+fn validators_that_are_slow_with_receipts_are_not_asked_faster_than_they_answer() {
+    let mut world = World::new(4, 20);
+    let paid = Vec::from_iter((0..600).map(|sender| world.transfer(sender, 0, 1_000, 7)));
+    world.submit(0, 1, paid.clone());
+    world.run(1_000);
+    world.lookup_ms = 50;
+
+    let (mut asked, mut found) = (0, 0);
+    while found < paid.len() {
+        for signed in paid.iter().take(found + 32).skip(asked) {
+            asked += 1;
+            let (client, ticket) = (1, asked as u64);
+            let call = Call::Receipt(signed.transfer.slot());
+            world.input(
+                1,
+                Input::Call {
+                    client,
+                    ticket,
+                    call,
+                },
+            );
+        }
+        world.run(10);
+        for effect in world.effects.drain(..) {
+            if let Effect::Answered { result, .. } = effect {
+                assert!(result.is_ok(), "{result:?} after {found}");
+                found += 1;
+            }
+        }
+    }
+    let made: usize = world.looked_up.iter().sum();
+    assert!(
+        made < world.validators.len() * found,
+        "{made} receipts were made for {found}"
+    );
+}

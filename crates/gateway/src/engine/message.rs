@@ -9,7 +9,7 @@ use lantern_net::Grant;
 use lantern_protocol::{
     Address, Bundle, DoubleVote, SignedTransfer, Slot, ValidatorId, Verified,
     api::{Outcome, PaymentEvent},
-    wire::ReplyFrame,
+    wire::{Reply, ReplyFrame},
 };
 use std::time::Instant;
 use tokio::sync::{OwnedSemaphorePermit as Room, mpsc, oneshot};
@@ -70,12 +70,15 @@ pub enum Message {
 
 impl Message {
     /// Whether it goes ahead of new work. In a backlog, copies can arrive faster than this thread takes them in. Votes
-    /// must not wait behind those, or the gateway would confirm least just when it is offered most.
+    /// must not wait behind those, or the gateway would confirm least just when it is offered most. Nor must they wait
+    /// behind receipts that are copied for subscribers.
     pub fn is_urgent(&self) -> bool {
+        if let Self::Reply(_, answer, _) = self {
+            return !matches!(answer.reply, Reply::Payments(_));
+        }
         matches!(
             self,
-            Self::Reply(..)
-                | Self::Link(..)
+            Self::Link(..)
                 | Self::Sibling(_, SiblingMessage::Status(_), _)
                 | Self::SiblingLink(..)
                 | Self::Snapshot(..)

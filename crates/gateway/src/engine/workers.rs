@@ -17,8 +17,14 @@ struct Threads(Option<Runtime>);
 
 impl Workers {
     pub fn new(name: &str, threads: usize) -> io::Result<Self> {
+        Self::giving_way(name, threads, 0)
+    }
+
+    /// Threads that have this `niceness`, for work that payments do not wait for.
+    pub fn giving_way(name: &str, threads: usize, niceness: i32) -> io::Result<Self> {
         let runtime = Builder::new_current_thread()
             .thread_name(name)
+            .on_thread_start(move || lantern_net::give_way(niceness))
             .max_blocking_threads(threads)
             .build()?;
         Ok(Self(Arc::new(Threads(Some(runtime)))))

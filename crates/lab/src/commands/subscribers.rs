@@ -175,7 +175,8 @@ impl Args {
         for (list, number) in lists.zip(0..) {
             clock.reach(number * apart).await;
             tasks.spawn(follow(
-                merchants.payments_to_many(list, None)?,
+                (merchants.payments_to_many(list, None)?)
+                    .holding(self.shape.funds.balance.saturating_mul(self.accounts), []),
                 clock,
                 tell.clone(),
             ));
