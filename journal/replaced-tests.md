@@ -1701,7 +1701,7 @@ The gateway's comparison of sums [was deleted](decisions/a-feed-is-proved-by-its
 |---|---|
 | `a_quorum_that_loses_its_feeds_at_once_is_no_gap_…` | `…_is_one_gap`. **Inverted.** The SDKs' proof has the old case: `a_subscriber_is_told_of_a_gateways_gap_only_if_it_lacks_a_payment` |
 | `a_busy_shop_is_told_of_a_lost_stretch_only_if_…`, `a_feed_of_many_accounts_has_a_gap_only_if_…`, `amid_random_losses_restarts_and_liars_…`, `nothing_is_called_missing_while_…` | Each keeps its cases in which a payment is missed. What they said of `missing`, or of gaps that sums spare, is gone |
-| `sums_cost_one_read_in_three_seconds_…` | `subscribers_cost_no_read_while_nothing_is_lost`, which is stricter |
+| `sums_cost_one_read_in_three_seconds_…` | `subscribers_that_have_caught_up_cost_no_read`. It has the same upper bound, and now also allows no read while the shop is paid |
 | `sums_of_different_ages_…`, `an_old_receipt_does_not_make_the_sums_agree`, `an_undecided_sum_…`, `with_no_restart_an_undecided_sum_…`, `liars_that_lose_in_turn_…`, `after_a_reboot_just_after_a_payment_…`, `a_gap_that_is_held_back_…`, `one_that_comes_back_with_its_sum_…`, `a_sum_that_is_too_large_skips_…`, two planted bugs, and the case of a malformed `held` in `cli/tests/gateway/payments.rs` | Deleted with the code that they tested |
 | The expected failures of K11 and U17 | Deleted. The first asked of a gateway what it no longer promises, and the second needs `held`. Each SDK has a new test of an overstated sum |
 | TypeScript's "feeds that look healthy cannot hide a payment" | Its liars had an empty ledger of their own, and so signed a quorum's false read, which no gateway can. They now hide the payment from their feeds only, and the honest gateway ranks last |
@@ -1742,3 +1742,8 @@ These tested what was deleted. Nothing that a supported release sends or stores 
   - `a_dump_from_before_setup…` dates its key file first.
 - `recover_refuses_a_store_that_has_recovered_on_a_bare_mount_point` was expected to fail, and had no volume, so its store could not be told from one after a lost disk. `no_command_makes_or_marks…` has one.
 - `on_a_real_network_a_service_with_a_key…` gives `--public-url`. The tests of vouches, the Go check and the lab's scenarios turn vouches on, to keep their workloads.
+
+## One supplier of receipts
+
+Two tests in `gateway-rules/tests/gateway/feed.rs` found the fast sources by who was asked for receipts, and [now only one is](decisions/one-supplier.md). They find them by who is polled often. Their faults, times and verdicts are the same:
+`four_liars_cannot_hide_a_payment_although_…`, which now also requires that only one is asked, and `a_second_restore_that_brings_the_newer_disk_back_hides_no_payment`.

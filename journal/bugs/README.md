@@ -861,8 +861,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2281](Z2281-refund-late-never-refunds-an-invoice-that-was.md) | 3 | `refund_late` never refunds an invoice that was cancelled during an outage | Open |
 | [Z2282](Z2282-a-payout-file-is-refused-if-its-title.md) | 3 | A payout file is refused if its title seems to name other money, as "Balances in March" does | Fixed |
 | [Z3101](Z3101-a-spare-cell-changes-the-amount.md) | 1 | A payout that says `cents` in a spare column pays a hundred times too much | Fixed |
-| [Z2123](Z2123-with-little-spare-processor-time-lantern-finish-on.md) | 2 | With little spare processor time, `lantern finish` on thousands of beaten rows stalls its gateway for a minute | Open |
-| [Z2124](Z2124-with-little-spare-processor-time-one-client-that.md) | 2 | With little spare processor time, one client that fetches a large payout's receipts stops its gateway's lookups and feeds | Open |
+| [Z2123](Z2123-with-little-spare-processor-time-lantern-finish-on.md) | 2 | With little spare processor time, `lantern finish` on thousands of beaten rows stalls its gateway for a minute | Fixed |
+| [Z2124](Z2124-with-little-spare-processor-time-one-client-that.md) | 2 | With little spare processor time, one client that fetches a large payout's receipts stops its gateway's lookups and feeds | Fixed |
 | [Z2143](Z2143-beside-a-validator-that-is-full-for-its.md) | 3 | Beside a validator that is full for its vault, one crash stops payments for over 30 s | Open |
 | [Z2144](Z2144-beside-a-full-validator-and-a-dark-one.md) | 2 | Beside a full validator and a dark one, a gateway calls a settled payment `pending` for minutes | Open |
 | [Z3602](Z3602-five-validators.md) | 1 | Among five validators, a twin and a later lost disk spend twice | Fixed |
@@ -886,3 +886,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3111](Z3111-answers-may-be-cached.md) | 2 | The gateway's answers do not forbid caching | Fixed |
 | [Z3109](Z3109-proxy-variables.md) | 3 | Proxy variables are obeyed where they harm, and ignored where they are needed | Partly fixed |
 | [Z3114](Z3114-two-more-urls.md) | 3 | Two more URLs work only in `psql` | Partly fixed |
+| [Z3501](Z3501-the-feed-collapses.md) | 1 | The payment feed collapsed under load, and stayed so | Fixed |
