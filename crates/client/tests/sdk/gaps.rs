@@ -2,7 +2,7 @@
 
 use crate::fake::{Fake, key};
 use axum::{Json, Router, body::Body, extract::Request, middleware::map_request, routing::post};
-use futures_util::{StreamExt as _, stream};
+use futures_util::{StreamExt as _, future::join_all, stream};
 use lantern_client::{Client, Payments, gateway_rank};
 use lantern_protocol::{api::PaymentEvent, *};
 use std::{
@@ -11,7 +11,7 @@ use std::{
     future::{Ready, ready},
     time::Duration,
 };
-use tokio::{sync::watch, time::sleep};
+use tokio::{net::TcpListener, sync::watch, time::sleep};
 
 /// A subscription that begins with a gap. `read` gives its first account's counters. It can raise the number of
 /// payments, of one unit each, that the feed has shown.
@@ -28,9 +28,14 @@ fn follow(urls: &[String], cursor: Option<&str>) -> Payments {
     (client.payments_to_many(&accounts, cursor.map(Into::into))).unwrap()
 }
 
-async fn serve(router: Router) -> String {
-    let listener = tokio::net::TcpListener::bind("127.43.0.1:0").await.unwrap();
+async fn listen() -> (String, TcpListener) {
+    let listener = TcpListener::bind("127.43.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
+    (url, listener)
+}
+
+async fn serve(router: Router) -> String {
+    let (url, listener) = listen().await;
     tokio::spawn(axum::serve(listener, router).into_future());
     url
 }
@@ -89,7 +94,13 @@ fn feed_router<F: Future<Output = Counters> + Send>(
             let count = *changes.borrow();
             Some((count, changes))
         });
-        Body::from_stream(stream::iter([first]).chain(later).map(event))
+        // A lead that fell silent would move on, and so reach every gateway in the end.
+        let comments = stream::repeat(()).then(async |()| {
+            sleep(Duration::from_secs(1)).await;
+            Ok(":\n\n".to_owned())
+        });
+        let events = stream::iter([first]).chain(later).map(event);
+        Body::from_stream(stream::select(events, comments))
     };
 
     Router::new()
@@ -202,7 +213,7 @@ async fn a_subscriber_whose_witness_has_no_place_is_told_of_a_gap() {
     });
     let mut urls = Vec::new();
     for router in [hiding, full] {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", listener.local_addr().unwrap()));
         tokio::spawn(axum::serve(listener, router).into_future());
     }
@@ -267,14 +278,14 @@ async fn a_subscriber_follows_two_of_five_gateways_unless_it_cannot_prove_that_i
 
 #[tokio::test]
 async fn a_payment_that_the_few_hide_comes_from_another_gateway() {
+    // The honest gateway ranks last.
+    let mut gateways = join_all([(); 4].map(|()| listen())).await;
+    let account = key(8).address().min(key(9).address());
+    gateways.sort_by_key(|(url, _)| gateway_rank(account, url));
     let mut urls = Vec::new();
-    for shown in [1, 1, 1, 2] {
-        urls.push(serve(feed_router(shown, credited(2))).await);
-    }
-    // The honest gateway must rank last.
-    let rank = |url: &String| gateway_rank(key(8).address().min(key(9).address()), url);
-    while urls[1..3].iter().any(|it| rank(it) > rank(&urls[3])) {
-        urls[3] = serve(feed_router(2, credited(2))).await;
+    for ((url, listener), shown) in gateways.into_iter().zip([1, 1, 1, 2]) {
+        tokio::spawn(axum::serve(listener, feed_router(shown, credited(2))).into_future());
+        urls.push(url);
     }
     let mut payments = follow(&urls, None);
     let hidden = async { while !(payments.next().await.transfers()).any(|it| it.sequence == 1) {} };
