@@ -6,7 +6,7 @@ import type { Page } from "playwright-core";
 import { formatLink, NO_REFERENCE, parseLink, signLink, signTransfer } from "../src/index.ts";
 import type { Ledger, Twist } from "./support/fake.ts";
 import { reference, shop } from "./support/harness.ts";
-import { alerted, balance, heading, press, unlock } from "./support/page.ts";
+import { alerted, balance, create, heading, press, unlock } from "./support/page.ts";
 import { createFunded, link, look, setUp } from "./support/scene.ts";
 import { bob, carol, key, network } from "./support/vectors.ts";
 
@@ -102,6 +102,47 @@ describe("the browser wallet", { concurrency: 3 }, () => {
     await page.getByText("This is final").waitFor();
     assert.equal(await page.getByText("too late to cancel").count(), 0);
   });
+
+  test("does not send a payment that its payer cancels, though the gateway still shows it (Z3401)", async (t) => {
+    const { ledger, page } = await timedOut(t);
+    await press(page, "Cancel this payment");
+    await heading(page, "Cancelling");
+    ledger.stalled = false;
+    await page.getByRole("heading", { name: /^(Cancelled|Paid)$/ }).waitFor();
+    assert.equal(ledger.counters(carol.address).credited, "0");
+    await heading(page, "Cancelled");
+  });
+
+  test(
+    "shows two devices Paid only for two transfers (Z3404)",
+    { todo: "both sign the same bytes" },
+    async (t) => {
+      const { ledger, url, page, profile } = await setUp(t);
+      await page.goto(url);
+      const phrase = await create(page);
+      await press(page, "Get test funds");
+      await balance(page, "100.00");
+      const other = await (await profile()).newPage();
+      await other.goto(url);
+      await press(other, "Restore from a recovery phrase");
+      await other.getByLabel("Recovery phrase").fill(phrase);
+      await unlock(other);
+      await balance(other, "100.00");
+
+      // Neither transfer reaches the network until both are signed.
+      const devices = [page, other];
+      const signed = Promise.all(devices.map((it) => it.waitForRequest("**/v1/transfers")));
+      const pay = async (device: Page) => {
+        await device.route("**/v1/transfers", (route) => signed.then(() => route.continue()));
+        await device.goto(`${url}/#lantern:${carol.address}?amount=3`);
+        await press(device, "Pay 3.00");
+        return device.getByRole("heading", { name: /^(Paid|Not paid)$/ }).innerText();
+      };
+      const paid = (await Promise.all(devices.map(pay))).filter((it) => it === "Paid");
+      assert.ok(paid.length > 0);
+      assert.equal(ledger.counters(carol.address).credited, `${300 * paid.length}`);
+    },
+  );
 
   for (const state of ["cancelled", "expired"])
     test(`says to ask for a refund if the invoice was ${state} before the payment went through (Z3405)`, async (t) => {

@@ -59,7 +59,7 @@ export const STATES = {
   cancelling: {
     name: "Cancelling",
     meaning:
-      "It is not cancelled until the network confirms that, and can still go through until then. Keep this wallet open.",
+      "This wallet will not send it again. A validator that holds it may still have it paid, so do not pay another way until this says Cancelled. Keep this wallet open.",
   },
   held: {
     name: "Held",
