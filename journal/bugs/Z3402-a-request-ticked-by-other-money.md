@@ -21,3 +21,6 @@ If someone else paid the invoice first, the shop says `paid` to both, and only i
 
 ## Tests
 Four in `sdk/typescript/test/browser-requests.test.ts`, named for these ids. Each failed on `806db036`.
+
+## Z3404's twin in the page
+Its browser test still failed with the SDK's fix. The SDK rightly said `beaten`, and the page then showed the first new payment that looked the same: the other device's, as Paid. A payment that is no order now shows only the transfer that this wallet made.
