@@ -139,10 +139,24 @@ impl Merchant {
 
     async fn read_recipient(&self, address: Address, must_be_open: bool) -> Option<Recipient> {
         Some(Recipient {
-            is_unopened: must_be_open
-                && self.client.read(address).await.ok()?.counters.credited == 0,
+            is_unopened: must_be_open && self.is_unopened(address).await?,
             warning: self.warning_about(address).await,
         })
+    }
+
+    /// A slow account may take as long as any read. But it gives up once the service's own reads go unanswered too.
+    async fn is_unopened(&self, address: Address) -> Option<bool> {
+        let is_silent = |since: Instant| since.elapsed() >= FREEZE_TIMEOUT;
+        let outage = async {
+            sleep(FREEZE_TIMEOUT).await;
+            while !self.unanswered_since.borrow().is_some_and(is_silent) {
+                sleep(INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            read = self.client.read(address) => Some(read.ok()?.counters.credited == 0),
+            () = outage => None,
+        }
     }
 
     /// Why a payout to `recipient` must wait. A request is still taken while no quorum answers.

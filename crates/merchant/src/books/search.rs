@@ -485,6 +485,9 @@ impl Books {
         let limit = conditions.bind(filter.limit.unwrap_or(PAGE).min(PAGE));
         let terms = conditions.terms.join(" AND ");
         let clause = format!("WHERE {terms} ORDER BY {order} LIMIT {limit}");
+        if filter.q.is_some() || filter.order_in_any_case.is_some() {
+            return self.scan(clause, conditions.values).await;
+        }
         self.select(&clause, &conditions.values).await
     }
 }

@@ -201,6 +201,25 @@ async fn the_repeat_of_a_small_withdrawal_is_answered_with_no_quorum() {
     );
 }
 
+/// Its read could go on for a day.
+#[tokio::test]
+async fn a_small_withdrawal_does_not_hang_with_no_quorum() {
+    let mut shop = with_a_reserve().await;
+    shop.client = shop
+        .client
+        .clone()
+        .with_timeout(Duration::from_secs(86_400));
+    shop.restart().await;
+    shop.treasury_once("signing").await;
+    shop.hold_all_reads(true);
+    let terms = json!({"recipient": key(8).address(), "amount": "499"});
+    let answer = tokio::time::timeout(
+        Duration::from_secs(120),
+        shop.insist("/v1/payouts", "small", terms),
+    );
+    assert_eq!(answer.await.expect("it hung")["retry"], true);
+}
+
 /// This much of Z1823 is open.
 #[tokio::test]
 #[should_panic(expected = "a small withdrawal was not taken")]
