@@ -9,7 +9,7 @@ On PostgreSQL, signing was halted between a sweep's plan and its signature, and 
 Copying a log back passed over any payout that nobody had asked for, unless it held a slot. An automatic sweep used to be signed in the write that made it. [A plan](Z101-a-pause-inside-a-write.md) stores it unsigned.
 
 ## The fix
-A cancellation is always copied back (`books/recall.rs`).
+A cancellation is always copied back (`books/restoring_payouts.rs`).
 
 ## What it cost
 Nothing.
