@@ -887,3 +887,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3109](Z3109-proxy-variables.md) | 3 | Proxy variables are obeyed where they harm, and ignored where they are needed | Partly fixed |
 | [Z3114](Z3114-two-more-urls.md) | 3 | Two more URLs work only in `psql` | Partly fixed |
 | [Z3501](Z3501-the-feed-collapses.md) | 1 | The payment feed collapsed under load, and stayed so | Fixed |
+| [Z3102](Z3102-searches-stop-sales.md) | 2 | One person's searches stop a shop's sales | Fixed |
+| [Z3113](Z3113-the-merchants-log-never-shrinks.md) | 3 | The merchant's SQLite log never shrinks | Fixed |
+| [Z3107](Z3107-few-connections.md) | 3 | With few connections allowed, requests hang for 15 s and fail | Partly fixed |

@@ -10,3 +10,7 @@ A model that tested `619b9194` listed it, from the limits that the documents adm
 No money is lost: the receipt marks the invoice `overlooked`.
 
 **Test.** `a_blocked_payment_whose_receipt_is_withheld_holds_its_invoice`, in [`proofs.rs`](../../crates/merchant/tests/service/proofs.rs), is expected to fail.
+
+**What a fix needs.** No rule of the shop's can do it. The honest voter that holds the lock may be the only one in a quorum, so one validator's word must be believed, and today that word is a bare sum which a liar can invent.
+If validators listed the signed transfers, a liar could name only what the payer had signed, and a stranger only invoices whose ids it knows. That is a new signed page, with the round one that the undecided list has.
+Two cheaper ways were weighed. A list that is not signed rests on a gateway. And a question about named invoices, asked apart from the read, misses a payment that settles at one validator in between.

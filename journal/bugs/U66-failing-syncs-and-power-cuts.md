@@ -22,7 +22,9 @@ Syncs now fail with `EIO` under real processes. No bug was found.
 
 ## What is left
 
-What was not synced stays in the kernel's cache here, where a real disk may lose it. No test cuts the power under a shop's books or the TypeScript wallet, or hangs a shop's disk.
+What was not synced stays in the kernel's cache here, where a real disk may lose it. No test cuts the power under the TypeScript wallet, or hangs a shop's disk.
+
+[`power_cuts.rs`](../../crates/merchant/tests/power_cuts.rs) now cuts it under a shop with SQLite and a log in files. The books alone, and the log alone, must each keep a sale, two cancellations and a transfer that a gateway holds. It found no bug. It cuts only after those, and not in the middle of a write.
 
 ## What it cost
 

@@ -8,11 +8,11 @@
 
 **Cause.** Whether the recipient's account is open was read apart from whether it is frozen, with no limit of its own, and no way to ask later.
 
-**Fix.** A repeat is answered from the books, as in a batch.
+**Fix.** A repeat is answered from the books, as in a batch. A new one gets its 503 once the service's own reads have gone unanswered for 3 s. A plain limit on its read was rejected, since anyone can make one account slow to read.
 
 **What failed.** A first fix took a new one too, and asked about its recipient later. It kept that question in the payout's `problem`, which a limit overwrites and an approval clears. That caused [Z2015](Z2015-one-approved-withdrawal-of-less-than-the.md), which was worse, so it was undone.
 A safe one needs a field of its own, in the books and the send log, that signing itself checks. Until then, a new one is refused, and can be repeated.
 
 **Cost.** One more query for a withdrawal of less than the reserve.
 
-**Tests.** `the_repeat_of_a_small_withdrawal_is_answered_with_no_quorum`, in [`guards.rs`](../../crates/merchant/tests/service/guards.rs). Beside it, `a_small_withdrawal_is_taken_with_no_quorum` is expected to fail.
+**Tests.** `the_repeat_of_a_small_withdrawal_is_answered_with_no_quorum`, in [`guards.rs`](../../crates/merchant/tests/service/guards.rs). Beside it are `a_small_withdrawal_does_not_hang_with_no_quorum`, and `a_small_withdrawal_is_taken_with_no_quorum`, which is expected to fail.

@@ -126,7 +126,7 @@ impl Pool {
             };
             let outcome = tokio::select! {
                 biased;
-                outcome = pool.acquire() => outcome,
+                outcome = self.new_or_idle(&pool) => outcome,
                 _ = moves.changed() => continue,
                 never = keep_searching => never,
             };
@@ -136,6 +136,23 @@ impl Pool {
             }
             if outcome.is_ok() || !moves.has_changed().unwrap_or_default() {
                 return outcome;
+            }
+        }
+    }
+
+    /// sqlx goes on trying for a new connection that the server has no room for, though others have come back meanwhile.
+    async fn new_or_idle(&self, pool: &AnyPool) -> Result<PoolConnection<Any>, Error> {
+        loop {
+            let one_is_idle = async {
+                sleep(SEARCH_AFTER).await;
+                while pool.num_idle() == 0 {
+                    sleep(SEARCH_AFTER / 20).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                outcome = pool.acquire() => return outcome,
+                () = one_is_idle, if self.servers.is_some() => {}
             }
         }
     }

@@ -231,3 +231,33 @@ async fn books_that_are_in_latin_1_already_still_fail_on_other_letters() {
         "unavailable"
     );
 }
+
+/// Z3107. The service would take eight.
+#[tokio::test]
+async fn it_makes_do_with_the_connections_that_the_server_grants() {
+    let mut shop = Shop::open().await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let id = shop.invoice(900).await;
+    shop.stop().await;
+    let role = format!("few_{}", rand::random::<u32>());
+    shop.execute(&format!(
+        "CREATE ROLE {role} LOGIN CONNECTION LIMIT 6 IN ROLE pg_read_all_stats; \
+         GRANT ALL ON SCHEMA public TO {role}; GRANT ALL ON ALL TABLES IN SCHEMA public TO {role}"
+    ))
+    .await;
+    shop.config.database = (shop.config.database).replacen("lantern@", &format!("{role}@"), 1);
+    shop.start().await;
+
+    let path = &format!("/v1/invoices/{id}");
+    let read = async |_| {
+        for _ in 0..20 {
+            let invoice = shop.get(path).await;
+            assert_eq!(invoice["status"], "open", "{invoice}");
+        }
+    };
+    futures_util::future::join_all((0..8).map(read)).await;
+    shop.pay(&id, 1000);
+    shop.invoice_once(&id, "status", "paid").await;
+}
