@@ -7,7 +7,7 @@ use crate::{
     records::Payment,
 };
 use lantern_protocol::Receipt;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 /// The pause between looks at the books.
@@ -56,7 +56,6 @@ async fn payments(merchant: &Merchant) -> Result<(), Error> {
         ..Filter::default()
     };
     let mut dust = books.dust_receipts().await?;
-    let replaced = books.replaced_payments().await?;
     while books.last_progress().await?.exceeds_ledger {
         let page: Vec<Payment> = books.list(&filter).await?;
         let Some(oldest) = page.last() else {
@@ -69,12 +68,22 @@ async fn payments(merchant: &Merchant) -> Result<(), Error> {
                 None => books.receipt(payment).await,
             };
             merchant.deliver_again(receipt).await;
-            if !replaced.contains(&(payment.slot(), payment.amount))
-                && is_replaced(merchant, payment).await
-            {
-                tracing::error!("payment {} is lost, and its slot is spent", payment.id);
-                books.note_replaced(payment).await?;
-            }
+        }
+        note_replaced(merchant, &page).await?;
+    }
+    Ok(())
+}
+
+/// Looks for rivals of those of `payments` whose slots are settled, if the books still exceed the ledger.
+async fn note_replaced(merchant: &Merchant, payments: &[Payment]) -> Result<(), Error> {
+    let progress = merchant.books.last_progress().await?;
+    let known = BTreeSet::from_iter(progress.lost);
+    for payment in payments.iter().filter(|_| progress.exceeds_ledger) {
+        if !known.contains(&(payment.slot(), payment.amount))
+            && is_replaced(merchant, payment).await
+        {
+            tracing::error!("payment {} is lost, and its slot is spent", payment.id);
+            merchant.books.note_replaced(payment).await?;
         }
     }
     Ok(())
