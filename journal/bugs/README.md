@@ -890,3 +890,5 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3102](Z3102-searches-stop-sales.md) | 2 | One person's searches stop a shop's sales | Fixed |
 | [Z3113](Z3113-the-merchants-log-never-shrinks.md) | 3 | The merchant's SQLite log never shrinks | Fixed |
 | [Z3107](Z3107-few-connections.md) | 3 | With few connections allowed, requests hang for 15 s and fail | Partly fixed |
+| [Z3115](Z3115-proxies-takes-no-range.md) | 3 | `proxies` takes no range | Fixed |
+| [Z3204](Z3204-a-slow-anchor-looks-like-a-disk.md) | 3 | A slow anchor is reported as a slow disk | Partly fixed |

@@ -2,13 +2,9 @@
 
 use crate::{options::FolderOptions, output::Output};
 use anyhow::Result;
-use lantern_indexer::{Config, Database, Server, VaultAddress, VaultError};
+use lantern_indexer::{Config, Database, Proxy, Server, VaultAddress, VaultError};
 use serde_json::json;
-use std::{
-    net::{IpAddr, SocketAddr},
-    num::NonZeroUsize,
-    path::PathBuf,
-};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,9 +36,9 @@ pub struct Args {
     /// keys go in LANTERN_VAULT_KEY_ID and LANTERN_VAULT_SECRET; may be repeated
     #[arg(long, value_name = "PLACE")]
     vault: Vec<VaultAddress>,
-    /// A proxy whose X-Forwarded-For is believed; may be repeated
+    /// A proxy, or a range of them, whose X-Forwarded-For is believed; may be repeated
     #[arg(long, value_name = "IP")]
-    proxy: Vec<IpAddr>,
+    proxy: Vec<Proxy>,
     /// How many queries may use the database at once [default: 8]
     #[arg(long, value_name = "COUNT")]
     queries: Option<NonZeroUsize>,

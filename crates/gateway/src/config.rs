@@ -1,12 +1,13 @@
 //! `gateway.toml`.
 
 use crate::Settings;
+use lantern_http::Proxy;
 use lantern_net::{FileError, read_toml, resolve_paths, write_toml};
 use lantern_protocol::{Address, Backend, Digest};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
@@ -31,7 +32,7 @@ pub struct Config {
     /// The memory for requests and answers of all clients that have no token. One address may hold a quarter.
     pub request_memory_mib: usize,
     /// Proxies whose `X-Forwarded-For` is believed.
-    pub proxies: Vec<IpAddr>,
+    pub proxies: Vec<Proxy>,
     /// Clients that are known by a token, and not by their address.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clients: Vec<KnownClient>,

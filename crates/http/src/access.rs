@@ -33,7 +33,7 @@ pub struct Access {
     /// `Authorization` is left to the router.
     pub tokens: Vec<Token>,
     /// The addresses whose `X-Forwarded-For` is believed.
-    pub proxies: Vec<IpAddr>,
+    pub proxies: Vec<crate::Proxy>,
 }
 
 /// A client that sends `Authorization: Bearer TOKEN`.
@@ -130,7 +130,7 @@ impl Payer {
 pub(crate) struct Directory {
     strangers: Arc<Class>,
     tokens: HashMap<Digest, Payer>,
-    proxies: Vec<IpAddr>,
+    proxies: Vec<crate::Proxy>,
 }
 
 impl Directory {
@@ -154,7 +154,7 @@ impl Directory {
         Self {
             strangers: Class::new(limits, limits.bytes, share),
             tokens: access.tokens.iter().zip(0..).map(payer).collect(),
-            proxies: access.proxies.iter().map(IpAddr::to_canonical).collect(),
+            proxies: access.proxies.clone(),
         }
     }
 
@@ -181,7 +181,7 @@ impl Directory {
     }
 
     pub fn is_proxy(&self, address: IpAddr) -> bool {
-        self.proxies.contains(&address.to_canonical())
+        self.proxies.iter().any(|proxy| proxy.contains(address))
     }
 
     /// The holder of the request's token, if it has one.
@@ -305,7 +305,7 @@ fn an_address_is_the_same_client_at_every_server() {
 fn a_client_behind_a_proxy_that_only_passes_the_header_on_cannot_choose_who_it_is() {
     let proxy = "10.0.0.1".parse().unwrap();
     let access = Access {
-        proxies: vec![proxy],
+        proxies: vec![proxy.into()],
         ..Access::default()
     };
     let directory = Directory::new(&Limits::default(), &access);

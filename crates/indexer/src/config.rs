@@ -1,10 +1,8 @@
 //! An indexer's settings.
 
+use lantern_http::Proxy;
 use lantern_vault::VaultAddress;
-use std::{
-    net::{IpAddr, SocketAddr},
-    path::PathBuf,
-};
+use std::{net::SocketAddr, path::PathBuf};
 
 /// Where the history is kept.
 #[derive(Clone)]
@@ -32,7 +30,7 @@ pub struct Config {
     /// The vaults from which to fill holes. They need not be trusted either.
     pub vaults: Vec<VaultAddress>,
     /// The proxies whose `X-Forwarded-For` is believed, so that their clients each get a share.
-    pub proxies: Vec<IpAddr>,
+    pub proxies: Vec<Proxy>,
     /// How many queries may use the database at once.
     pub queries: usize,
     /// On ClickHouse, how many transfers the history may have before its search keys are checked by their sums,

@@ -48,5 +48,6 @@ mod writer;
 
 pub use config::{Config, Database};
 pub use http::openapi_json;
+pub use lantern_http::Proxy;
 pub use lantern_vault::{VaultAddress, VaultError};
 pub use server::{Error, Server};

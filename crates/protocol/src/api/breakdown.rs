@@ -66,7 +66,7 @@ impl Stage {
             Self::Verify => "verifying",
             Self::RulesWait => "waiting for the rules",
             Self::Rules => "rules",
-            Self::Sync => "log sync",
+            Self::Sync => "sync or anchor",
             Self::WayBack => "way back",
             Self::Unexplained => "unexplained",
             Self::Gateway => "making receipts",
