@@ -33,4 +33,17 @@ We rejected changing verifier under load, which would let an attacker choose it,
 Listing a gateway gave it priority, and also took its vouches. With those, `f + 1` liars and that gateway can forge any sender's signature, where it otherwise takes a quorum. They are now two settings, and `vouches_from` is empty by default.
 A validator that takes no vouches also ignores leave to wait for one. It still skips a batch whose certificate has come.
 
-What that costs is not measured yet.
+To price that, we ran these alternately, with and without `--vouches`. It was **a debug build** with optimised signatures, on four cores of a busy, shared machine with no IFMA. So only the comparison means anything.
+
+    lantern-lab solo --committee 100 --wallets 100000 --cores 2 --rate 20000 --seconds 12
+    lantern-lab solo --committee 100 --wallets 100000 --cores 2 --rate 32000 --seconds 8
+
+| Rate | Vouches | The validator's µs a transfer | Vouched | p99 to its vote, ms |
+|---|---|---|---|---|
+| 20,000 | Off | 83.4, 82.9, 79.4 | 0 | 57, 71, 88 |
+| 20,000 | On | 81.2, 79.4, 76.9 | 25 to 28% | 275, 275, 262 |
+| 32,000 | Off | 51.4, 53.1, 53.4 | 0 | 475, 332, 475 |
+| 32,000 | On | 44.6, 40.9, 38.6 | 36 to 37% | 520, 565, 754 |
+
+So the default costs 3 to 4% more processor time at the lower rate, and 15 to 38% more at the higher. Every transfer was confirmed in every run. The vote comes sooner, since no batch waits a round trip for its vouch.
+**We did not measure** a release build, a whole network, a validator that cannot keep up, or `f` dark ones, which is the case that vouches were built for.
