@@ -303,7 +303,7 @@ fn an_address_is_the_same_client_at_every_server() {
 #[test]
 #[should_panic(expected = "it counts as two")]
 fn a_client_behind_a_proxy_that_only_passes_the_header_on_cannot_choose_who_it_is() {
-    let proxy = "10.0.0.1".parse().unwrap();
+    let proxy: IpAddr = "10.0.0.1".parse().unwrap();
     let access = Access {
         proxies: vec![proxy.into()],
         ..Access::default()
