@@ -1747,3 +1747,8 @@ These tested what was deleted. Nothing that a supported release sends or stores 
 
 Two tests in `gateway-rules/tests/gateway/feed.rs` found the fast sources by who was asked for receipts, and [now only one is](decisions/one-supplier.md). They find them by who is polled often. Their faults, times and verdicts are the same:
 `four_liars_cannot_hide_a_payment_although_…`, which now also requires that only one is asked, and `a_second_restore_that_brings_the_newer_disk_back_hides_no_payment`.
+
+## Undecided lookups
+
+- `a_voter_does_not_call_a_slot_unsettled_while_its_lock_may_be_certified` demanded `Unsettled` for split votes, one of which may be certified. It now demands `Undecided`.
+- The two expected failures in `lanes/outages.rs` are plain tests that demand `Undecided`. That file's other tests take that answer for a denial too, so they are as strict as before.

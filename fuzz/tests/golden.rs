@@ -250,7 +250,7 @@ fn refusals_keep_their_bytes() {
 
     let plain = (0..=u8::MAX).filter_map(|tag| decode(&[tag]).ok());
     let invalid = RequestError::Invalid(Invalid::Root);
-    let name = names!(RequestError: Invalid Forbidden NotReady Busy Early Fenced Unsettled NotKept);
+    let name = names!(RequestError: Invalid Forbidden NotReady Busy Early Fenced Unsettled NotKept Undecided);
     pin_kinds(WIRE, "rejections", plain.chain([invalid]), name);
 }
 

@@ -750,7 +750,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1693](Z1693-a-signing-treasury-signs-nothing.md) | 3 | A timed-out payment by hand stopped every payout, and nothing said why | Fixed |
 | [Z1694](Z1694-a-restore-refunds-what-was-kept.md) | 3 | A restore refunded late money that the shop had chosen to keep | Fixed |
 | [Z1700](Z1700-an-archives-second-pause.md) | 2 | An archive's second short pause within an hour makes a receipt `receipt_expired` | Fixed |
-| [Z1701](Z1701-a-laggard-uses-up-an-openings-try.md) | 2 | A lagging validator uses up an opening's first try, so reads and lookups miss it | Partly fixed |
+| [Z1701](Z1701-a-laggard-uses-up-an-openings-try.md) | 2 | A lagging validator uses up an opening's first try, so reads and lookups miss it | Fixed |
 | [Z1702](Z1702-a-peer-that-cannot-vote-hides-a-holder.md) | 3 | A peer that is heard and cannot vote keeps stranded holders from getting a relay | Fixed |
 | [Z1703](Z1703-an-old-gateway-unmarks-a-cursor.md) | 3 | After a gap, one event from an older gateway makes a feed skip an archive | Fixed |
 | [Z1704](Z1704-a-stale-mark-keeps-a-dead-home.md) | 2 | A gateway that has a quorum leaves a payment at a dead home for 28 s | Fixed |
@@ -845,7 +845,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2140](Z2140-an-indexer-skips-payments-after-a-loss.md) | 2 | After an accepted loss, a restarted indexer skipped new payments and called itself complete | Fixed |
 | [Z2142](Z2142-a-lost-payment-covers-a-new-one.md) | 2 | After an accepted loss, a shop expired an invoice that was paid in time | Partly fixed |
 | [Z2160](Z2160-a-tenure-that-is-told-late-keeps-its-fence.md) | 1 | A tenure that reached its peers late kept its fence | Fixed |
-| [Z2102](Z2102-other-accounts-use-up-a-first-try.md) | 2 | After a partition, reads and lookups miss certified transfers whose votes were not split | Partly fixed |
+| [Z2102](Z2102-other-accounts-use-up-a-first-try.md) | 2 | After a partition, reads and lookups miss certified transfers whose votes were not split | Fixed |
 | [Z2103](Z2103-an-outage-lengthens-a-frozen-backoff.md) | 2 | After a one-way cut, a certified transfer stays missed, and an abandoned opening stuck, for ten minutes | Fixed |
 | [Z2101](Z2101-an-undelivered-credit-is-called-no-funds.md) | 3 | Just after validators lose each other, money whose receipt is undelivered is called `insufficient_funds` | Fixed |
 | [Z2104](Z2104-a-late-batch-locks-a-refused-transfer.md) | 2 | A transfer that got `insufficient_funds` is paid unasked, or the gateway forwards its rival | Fixed |
@@ -863,8 +863,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3101](Z3101-a-spare-cell-changes-the-amount.md) | 1 | A payout that says `cents` in a spare column pays a hundred times too much | Fixed |
 | [Z2123](Z2123-with-little-spare-processor-time-lantern-finish-on.md) | 2 | With little spare processor time, `lantern finish` on thousands of beaten rows stalls its gateway for a minute | Fixed |
 | [Z2124](Z2124-with-little-spare-processor-time-one-client-that.md) | 2 | With little spare processor time, one client that fetches a large payout's receipts stops its gateway's lookups and feeds | Fixed |
-| [Z2143](Z2143-beside-a-validator-that-is-full-for-its.md) | 3 | Beside a validator that is full for its vault, one crash stops payments for over 30 s | Open |
-| [Z2144](Z2144-beside-a-full-validator-and-a-dark-one.md) | 2 | Beside a full validator and a dark one, a gateway calls a settled payment `pending` for minutes | Open |
+| [Z2143](Z2143-beside-a-validator-that-is-full-for-its.md) | 3 | Beside a validator that is full for its vault, one crash stops payments for over 30 s | Fixed |
+| [Z2144](Z2144-beside-a-full-validator-and-a-dark-one.md) | 2 | Beside a full validator and a dark one, a gateway calls a settled payment `pending` for minutes | Fixed |
 | [Z3602](Z3602-five-validators.md) | 1 | Among five validators, a twin and a later lost disk spend twice | Fixed |
 | [Z3402, Z3405](Z3402-a-request-ticked-by-other-money.md) | 2 | The wallet ticks a request for other money, and calls a closed invoice paid | Fixed |
 | [Z3403, Z3407, Z3408](Z3403-a-press-that-did-something-else.md) | 2 | A second tap cancels a payment, a reload doubts a cancelled one, and Done closes the tab | Fixed |

@@ -1,6 +1,6 @@
 # Z1701: A lagging validator uses up an opening's first try, so reads and lookups miss it
 
-> 2027-01-09, `d4ce3c25`. Rank 2. **Partly fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 2. **Fixed.**
 
 ## How it showed
 
@@ -14,9 +14,8 @@ A model found it, as a tester of the gateway's fixes. An owner got a receipt for
 
 A read or a lookup that meets an opening against which nothing is known brings its next try forward, to a second after its last. It waits up to 2 s for that try, unless such a wait ended in the last 2 s. At first it waited only if the last try was old, and the tester's script still showed a miss.
 
-**What is left.** While the voter still lags, and for 2 s more, beside `f` dark validators, reads set their flag `undecided`, and a lookup says `not_found`. To wait for as long would stop an account's reads for good if its opening can never settle. Its holder is not told why it was refused.
-
-The 2 s are not always enough. We tried the first read after lags of 2 to 62 s, in steps of 2 s. It counted the opening in 30, and passed over it, flagged, in the last. That was not traced, and has no test.
+That left `not_found` while the voter still lagged: a timer turned "not known" into "no". [A lookup is now denied by locks alone](../decisions/undecided-lookups.md), and gets 503 in that case.
+A read may still pass over the opening meanwhile, and then says so by its flag `undecided`.
 
 ## What it cost
 
@@ -24,4 +23,4 @@ An opening that is stuck is tried once a second while someone asks about it, wit
 
 ## Tests
 
-`sim/tests/traps/lanes/outages.rs`, in which `a_certified_openings_receipt_is_not_denied_while_a_voter_lags` is expected to fail.
+`sim/tests/traps/lanes/outages.rs`, in which `a_certified_openings_receipt_is_not_denied_while_a_voter_lags` was expected to fail.

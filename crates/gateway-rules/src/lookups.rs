@@ -9,6 +9,9 @@
 //!
 //! "Not settled" is true only of the moment when it was said. So whoever joins a lookup that is under way is not told it.
 //!
+//! A validator that has tried a frozen lock in vain says "undecided". Nothing is gained by waiting, so the pool takes that for a
+//! denial. But a receipt may exist, so a client is told "not found" only if a quorum deny it outright.
+//!
 //! The pool also asks for a receipt when a vote says that a transfer's slot has settled. To make
 //! one, a validator hashes a whole batch, so one Byzantine voter must not be able to set the whole
 //! committee to work. While `f` or fewer have made that claim, only a few validators are asked. The
@@ -82,6 +85,8 @@ struct Lookup {
     reminded: Instant,
     receipt: Option<Box<Receipt>>,
     unsettled: BTreeSet<ValidatorId>,
+    /// How many of those said "undecided".
+    undecided: usize,
     not_kept: BTreeSet<ValidatorId>,
 }
 
@@ -92,6 +97,8 @@ pub struct EndedLookup {
     /// Whether it goes on for clients, since a validator may yet show the receipt. They must [stay](Lookups::stay) for that.
     pub goes_on: bool,
     has_heard_all: bool,
+    /// Whether fewer than a quorum denied the receipt outright.
+    is_undecided: bool,
     askers: Vec<Asker>,
 }
 
@@ -224,6 +231,10 @@ impl Lookups {
             }
             Reply::Rejected(RequestError::NotKept) => drop(lookup.not_kept.insert(from)),
             Reply::Rejected(RequestError::Unsettled) => drop(lookup.unsettled.insert(from)),
+            Reply::Rejected(RequestError::Undecided) => {
+                lookup.unsettled.insert(from);
+                lookup.undecided += 1;
+            }
             _ => {}
         }
     }
@@ -281,6 +292,8 @@ impl Lookups {
                     result,
                     goes_on,
                     has_heard_all,
+                    is_undecided: lookup.unsettled.len() - lookup.undecided
+                        < context.network.quorum(),
                     askers,
                 });
             }
@@ -341,6 +354,7 @@ impl Lookups {
             reminded: context.now,
             receipt: None,
             unsettled: BTreeSet::new(),
+            undecided: 0,
             not_kept: BTreeSet::new(),
         };
         self.open.insert(id, lookup);
@@ -494,6 +508,7 @@ impl EndedLookup {
                     let result = self.result.clone().map_err(|code| match code {
                         Code::ReceiptExpired if self.has_heard_all => self.not_kept(code),
                         Code::ReceiptExpired => self.not_kept(Code::Unavailable),
+                        Code::NotFound if self.is_undecided => Code::Pending.into(),
                         _ => code.into(),
                     });
                     context.answer(*ticket, result.map(Response::Receipt));

@@ -502,6 +502,7 @@ impl Submit {
                 slot,
                 leaf,
                 is_refused,
+                had_quorum,
                 verdict,
                 ..
             } = failed;
@@ -522,6 +523,15 @@ impl Submit {
                 let insists = verdict.settled.len() > context.network.faults();
                 for (client, slot) in self.pool.maybe_settled(slot.lane()) {
                     self.lookups.ask(client, slot, insists, &verdict.settled);
+                }
+            } else if stalled_for.is_some() && !had_quorum {
+                // Validators vote again for what they have settled, so with no quorum nobody need say that it has.
+                let votes = round.tally.support(leaf).votes;
+                let voters = Vec::from_iter(votes.iter().map(|vote| vote.voter));
+                if !voters.is_empty() {
+                    for (client, slot) in self.pool.maybe_settled(slot.lane()) {
+                        self.lookups.ask(client, slot, false, &voters);
+                    }
                 }
             }
 

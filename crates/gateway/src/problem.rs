@@ -83,6 +83,22 @@ pub fn problem(code: Code, detail: impl Display) -> Problem {
     }
 }
 
+/// What a lookup says for the core's problem. "Pending" has a status of success, and there it may last for ever.
+pub fn of_lookup(found: Problem) -> Problem {
+    if found.code != Code::Pending {
+        return found;
+    }
+    let detail =
+        "validators have voted in that sequence and cannot finish it, so a receipt may exist";
+    Problem {
+        title: "The sequence is undecided".into(),
+        next: "Deliver its receipt if you hold one, or ask again later. Do not take it for unpaid."
+            .into(),
+        retry_after_ms: Some(OUT_OF_REACH_FOR_MS),
+        ..problem(Code::Unavailable, detail)
+    }
+}
+
 /// How long to wait before sending the same again, if that can help.
 fn retry_after_ms(code: Code) -> Option<u32> {
     match code {
@@ -155,4 +171,11 @@ fn a_receipt_is_gone_for_good_only_if_every_validator_has_said_so() {
         };
         assert_eq!(explain(failure).retry, retry);
     }
+}
+
+#[test]
+fn an_undecided_slot_is_neither_a_success_nor_a_denial() {
+    let undecided = of_lookup(explain(Code::Pending.into()));
+    assert_eq!((undecided.code, undecided.status), (Code::Unavailable, 503));
+    assert_eq!(of_lookup(explain(Code::NotFound.into())).status, 404);
 }

@@ -39,7 +39,6 @@ pub(crate) struct Pruner {
 struct Watch {
     rule: DiskBudget,
     pressure: DiskPressure,
-    awaits_vault: bool,
     warned_at: Option<Instant>,
     warned_of_vault_at: Option<Instant>,
 }
@@ -109,7 +108,6 @@ impl Pruner {
         let mut watch = Watch {
             rule: DiskBudget::new(storage.hub.network.parameters()),
             pressure: DiskPressure::Normal,
-            awaits_vault: false,
             warned_at: None,
             warned_of_vault_at: None,
         };
@@ -261,8 +259,7 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
         pressure = new;
         tell(Input::DiskPressure(new, reserve));
     }
-    let awaits_vault = pressure == DiskPressure::Full && demand.is_vault_behind;
-    if std::mem::replace(&mut watch.awaits_vault, awaits_vault) != awaits_vault {
+    if let Some(awaits_vault) = verdict.awaits_vault {
         tell(Input::AwaitingVault(awaits_vault));
     }
     (hub.is_short_of_room).store(pressure >= DiskPressure::High, Relaxed);

@@ -70,6 +70,8 @@ pub struct DiskDemand {
 pub struct DiskVerdict {
     /// The new pressure and reserve, if either has changed.
     pub change: Option<(DiskPressure, VotingReserve)>,
+    /// Whether the disk is full and waits for a vault, if that has changed.
+    pub awaits_vault: Option<bool>,
     /// How many bytes may be appended until the next look.
     pub room: u64,
 }
@@ -87,6 +89,7 @@ struct Refused {
 pub struct DiskBudget {
     turn: Millis,
     levels: (DiskPressure, VotingReserve),
+    awaits_vault: bool,
     /// Since when the budget has been spent.
     spent_since: Option<Millis>,
     refused: Option<Refused>,
@@ -98,6 +101,7 @@ impl DiskBudget {
         Self {
             turn: parameters.checkpoint_turn_ms,
             levels: Default::default(),
+            awaits_vault: false,
             spent_since: None,
             refused: None,
         }
@@ -130,9 +134,9 @@ impl DiskBudget {
 
         self.spent_since =
             (pressure == DiskPressure::Full).then(|| self.spent_since.unwrap_or(now));
-        let patience = self.turn * turns_before_going_over(demand);
-        let may_help = demand.do_payments_wait || !demand.is_vault_behind;
-        if may_help && self.spent_since.is_some_and(|since| now > since + patience) {
+        let goes_over_at = (self.spent_since.zip(turns_before_going_over(demand)))
+            .map(|(since, turns)| since + self.turn * turns);
+        if goes_over_at.is_some_and(|at| now > at) {
             pressure = pressure_within(available, needed).max(DiskPressure::OverBudget);
         }
 
@@ -141,8 +145,10 @@ impl DiskBudget {
             _ => budget.min(available),
         };
         let levels = (pressure, voting_reserve(needed, budget, available));
+        let awaits_vault = pressure == DiskPressure::Full && demand.is_vault_behind;
         DiskVerdict {
-            change: (std::mem::replace(&mut self.levels, levels) != levels).then_some(levels),
+            change: change(&mut self.levels, levels),
+            awaits_vault: change(&mut self.awaits_vault, awaits_vault),
             room: limit.saturating_sub(usage.needed()),
         }
     }
@@ -165,15 +171,19 @@ impl DiskBudget {
     }
 }
 
+/// Stores `new`, and returns it if that is a change.
+fn change<T: Copy + PartialEq>(old: &mut T, new: T) -> Option<T> {
+    (std::mem::replace(old, new) != new).then_some(new)
+}
+
 /// For how many turns a full validator waits, before it concludes that the next checkpoint needs its signature. Its peers may
 /// seem able, but Byzantine ones can answer and never sign.
-fn turns_before_going_over(demand: &DiskDemand) -> u64 {
+fn turns_before_going_over(demand: &DiskDemand) -> Option<u64> {
     match (demand.is_indispensable, demand.is_downloading) {
-        // Just after a load it has heard from nobody, and so seems to be needed.
-        _ if demand.is_vault_behind => 1,
-        (true, _) => 0,
-        (false, false) => 1,
-        (false, true) => TURNS_FOR_A_DOWNLOAD,
+        _ if demand.is_vault_behind => demand.do_payments_wait.then_some(0),
+        (true, _) => Some(0),
+        (false, false) => Some(1),
+        (false, true) => Some(TURNS_FOR_A_DOWNLOAD),
     }
 }
 

@@ -163,7 +163,12 @@ impl Machine for Validator {
                 self.replica.set_disk_pressure(pressure);
                 self.replica.set_voting_reserve(reserve);
             }
-            Input::AwaitingVault(awaits) => self.checkpoints.awaits_vault = awaits,
+            Input::AwaitingVault(awaits) => {
+                self.checkpoints.awaits_vault = awaits;
+                if awaits {
+                    self.replica.expect_no_checkpoint();
+                }
+            }
             Input::Queue(delay) => self.replica.set_queue_delay(Duration(delay)),
             Input::Unread(answers) => self.net.set_unread(answers),
             Input::Linked(peers) => self.net.set_linked(peers),
@@ -202,7 +207,7 @@ impl Validator {
             checkpoints: Checkpoints::default(),
             rostering: roster::Rostering::default(),
             room: room::Room::default(),
-            voting_peers: standing::VotingPeers::default(),
+            voting_peers: standing::VotingPeers::new(replica.now().steady),
             net,
             replica,
         }
@@ -405,7 +410,10 @@ impl Validator {
 
     /// Whether it seems that no payment can be made without it.
     pub fn do_payments_wait(&self) -> bool {
-        self.voting_peers() < self.replica.network().quorum()
+        let now = self.replica.now().steady;
+        let is_able =
+            |&peer: &_| self.net.reaches(peer, now) && self.voting_peers.may_vote(peer, now);
+        self.replica.others().filter(is_able).count() < self.replica.network().quorum()
             || self.replica.is_voting_reserve_wanted()
     }
 

@@ -113,15 +113,25 @@ pub(super) fn on_unseen(
     }
 }
 
-/// Whether an unsettled `slot` may have a receipt that we will soon learn of. Each quorum has an honest voter of every receipt,
-/// so none then denies one. As in a read, a frozen account gets one try.
-fn may_be_certified(replica: &Replica, slot: Slot) -> bool {
-    let (lane, overdue) = (slot.lane(), replica.overdue());
-    let has_had_its_try = replica.is_frozen(&lane)
-        && overdue.contest(&lane) == replica.contest(&lane)
-        && !overdue.is_newly_frozen(&lane);
-    let is_live = replica.safety().locks().has(slot) && replica.live_locks(&lane).next().is_some();
-    (is_live && !has_had_its_try) || replica.safety().parked().get(slot).is_some()
+/// Why there is no receipt for a `slot` that has not settled.
+///
+/// Each quorum has an honest voter of every receipt, so `Unsettled` is said only if no vote of ours can be in one. That depends
+/// on our locks alone. Timers choose only between two ways to say that we do not know: `Busy` while a try is worth waiting for.
+fn why_unsettled(replica: &mut Replica, slot: Slot) -> RequestError {
+    let lane = slot.lane();
+    if replica.retry_opening(lane) || replica.safety().parked().get(slot).is_some() {
+        return RequestError::Busy;
+    }
+    let overdue = replica.overdue();
+    let has_had_its_try =
+        overdue.contest(&lane) == replica.contest(&lane) && !overdue.is_newly_frozen(&lane);
+    let is_worth_a_try = !has_had_its_try && replica.live_locks(&lane).next().is_some();
+    match (replica.safety().locks().has(slot), replica.is_frozen(&lane)) {
+        (true, true) if is_worth_a_try => RequestError::Busy,
+        (true, true) => RequestError::Undecided,
+        (true, false) if replica.may_be_certified(&lane) => RequestError::Busy,
+        _ => RequestError::Unsettled,
+    }
 }
 
 pub(super) fn on_receipt(
@@ -132,10 +142,9 @@ pub(super) fn on_receipt(
 ) -> Result<(), RequestError> {
     let safety = replica.safety();
     if slot.sequence >= safety.ledger().next(&slot.lane()) {
-        let is_retried = replica.retry_opening(slot.lane());
-        return Err(match is_retried || may_be_certified(replica, slot) {
-            true => RequestError::Busy,
-            false => RequestError::Unsettled,
+        return Err(match why_unsettled(replica, slot) {
+            RequestError::Undecided if to.version < 6 => RequestError::Unsettled,
+            why => why,
         });
     }
 

@@ -75,22 +75,39 @@ impl Standing {
     }
 }
 
-/// When each peer that says that it votes last said so.
-#[derive(Debug, Default)]
-pub(crate) struct VotingPeers(BTreeMap<ValidatorId, Instant>);
+/// What peers have said of their own standing since our ledger was loaded.
+#[derive(Debug)]
+pub(crate) struct VotingPeers {
+    loaded_at: Instant,
+    /// When each last answered, if it then said that it votes.
+    words: BTreeMap<ValidatorId, Option<Instant>>,
+}
 
 impl VotingPeers {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            loaded_at: now,
+            words: BTreeMap::new(),
+        }
+    }
+
     pub fn on_status(&mut self, replica: &Replica, peer: ValidatorId, status: &Status) {
         let skew = replica.network().parameters().skew_ms;
         let is_on_time = status.clock.saturating_add(skew) >= replica.now().wall.0;
-        match status.phase == Phase::Voting && is_on_time {
-            true => self.0.insert(peer, replica.now().steady),
-            false => self.0.remove(&peer),
-        };
+        let votes = status.phase == Phase::Voting && is_on_time;
+        self.words
+            .insert(peer, votes.then_some(replica.now().steady));
     }
 
+    /// How many have lately said that they vote.
     pub fn count(&self, now: Instant) -> usize {
-        let is_fresh = |at: &&Instant| now < **at + PEERS_WORD_LASTS;
-        self.0.values().filter(is_fresh).count()
+        let peers = self.words.keys();
+        peers.filter(|&&peer| self.may_vote(peer, now)).count()
+    }
+
+    /// Whether `peer` has lately said that it votes, or has had no time to say.
+    pub fn may_vote(&self, peer: ValidatorId, now: Instant) -> bool {
+        let word = self.words.get(&peer).copied();
+        (word.unwrap_or(Some(self.loaded_at))).is_some_and(|at| now < at + PEERS_WORD_LASTS)
     }
 }

@@ -131,6 +131,38 @@ fn denials_from_before_a_receipt_do_not_answer_a_lookup_that_follows_it() {
     assert_eq!(Vec::from_iter(found), [(1, false), (2, true)]);
 }
 
+/// Bugs Z1701 and Z2102.
+#[test]
+fn only_a_quorums_plain_denials_make_a_receipt_not_found() {
+    for (dark, undecided, code) in [
+        (0, 1, Code::NotFound),
+        (0, 2, Code::Pending),
+        (1, 1, Code::Pending),
+    ] {
+        let mut world = World::new(4, 20);
+        world.cast(0..undecided, Role::Undecided);
+        world.cast(4 - dark..4, Role::Dark);
+        let sought = world.transfer(1, 0, 2, 7);
+        assert_eq!(look_up(&mut world, sought), Err(code));
+    }
+}
+
+/// Bug Z2144. Two vote for it again, and nobody says that it has settled.
+#[test]
+fn a_settled_payment_gets_its_receipt_though_no_quorum_will_vote_again() {
+    for role in [Role::Busy, Role::Dark] {
+        let mut world = World::new(4, 20);
+        let paid = world.transfer(1, 0, 2, 7);
+        world.submit(0, 1, vec![paid]);
+        world.run(1_000);
+        world.cast(1..2, role);
+        world.cast(2..3, Role::Dark);
+        world.submit(0, 1, vec![paid]);
+        world.run(12_000);
+        assert_eq!((world.confirmed.len(), world.codes()), (2, vec![]));
+    }
+}
+
 /// Bug Z1804.
 #[test]
 fn an_account_is_not_shown_on_the_word_of_fewer_than_a_quorum() {

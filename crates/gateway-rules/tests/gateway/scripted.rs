@@ -36,6 +36,8 @@ pub enum Role {
     CriesGap,
     /// Ignores requests for receipts.
     Hoarder,
+    /// Says that every unsettled slot is undecided.
+    Undecided,
     /// Takes no certificates.
     Deaf,
     /// Signs no barrier that can be reached, and no result. Says that it waits for nothing.
@@ -597,6 +599,7 @@ impl Scripted {
             .bundles(0, |transfer| transfer.slot() == slot)
             .find_map(|bundle| bundle.receipts().next());
         match found {
+            None if self.role == Role::Undecided => Reply::Rejected(RequestError::Undecided),
             _ if self.role == Role::Refuser => Reply::Rejected(RequestError::NotKept),
             None if self.signed.contains_key(&slot) => Reply::Rejected(RequestError::Busy),
             None => Reply::Rejected(RequestError::Unsettled),

@@ -2,7 +2,7 @@
 //! only so much room for that.
 
 use super::*;
-use lantern_protocol::{Entry, Millis};
+use lantern_protocol::{Entry, Millis, wire::Request};
 
 const TURN: Millis = 3_000;
 /// Large beside the answer to one fetch, which is logged before the disk is next measured.
@@ -94,4 +94,51 @@ fn a_stranger_cannot_fill_two_validators() {
 fn settling_for_a_checkpoint_keeps_within_the_budget() {
     let most = payments_resume_after_deliveries([900, 900], 3 * BUDGET);
     assert!(most <= BUDGET, "settling took a store over its budget");
+}
+
+/// Validator 1 is full for its vault, and has missed many checkpoints. The turns are the default's.
+fn behind_for_a_vault() -> Cluster {
+    let parameters = Parameters {
+        checkpoint_bytes: 200,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[1_000, 1_000, 100, 0], parameters));
+    cluster.conditions.budget = Some(BUDGET);
+    // Until it has heard that its peers have joined.
+    cluster.run(6_000);
+    cluster.keep_for_vault(1, BUDGET);
+    for sequence in 0.. {
+        cluster.pay(cluster.founding.transfer(BOB, sequence, BOB, 1), &[0, 2, 3]);
+        cluster.run(3_000);
+        if cluster.count(0, Event::Checkpointed) >= 6 {
+            break;
+        }
+    }
+    cluster
+}
+
+/// Bug Z1092. After a start it has heard from nobody, which does not show that it is needed.
+#[test]
+fn one_that_is_full_for_its_vault_settles_nothing_while_others_can_pay() {
+    let mut cluster = behind_for_a_vault();
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.run(70_000);
+    assert_eq!(cluster.account(1, BOB).next, 0);
+    assert_eq!(cluster.count(1, Event::Installing), 0);
+}
+
+/// Bug Z2143. It must install a checkpoint first, which loads its ledger again.
+#[test]
+fn it_soon_votes_once_payments_need_it() {
+    let mut cluster = behind_for_a_vault();
+    cluster.crash(2);
+    let next = cluster.account(0, BOB).next;
+    let batch = cluster.batch(&[cluster.founding.transfer(BOB, next, SHOP, 1)]);
+    cluster.tell(cluster.client(), [0, 1, 3], Request::Vote(batch));
+    let began = cluster.now();
+    assert!(cluster.run_until(200_000, |it| it.account(0, BOB).next > next));
+    assert!(cluster.count(1, Event::Installed) > 0);
+    let took = cluster.now() - began;
+    assert!(took < 10_000, "it took {took} ms");
 }

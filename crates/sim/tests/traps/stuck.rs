@@ -185,6 +185,6 @@ fn a_voter_does_not_call_a_slot_unsettled_while_its_lock_may_be_certified() {
     cluster.run(5_000);
     assert_eq!(
         look_up(&mut cluster, rivals[0]),
-        Reply::Rejected(RequestError::Unsettled)
+        Reply::Rejected(RequestError::Undecided)
     );
 }

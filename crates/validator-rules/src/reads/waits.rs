@@ -236,7 +236,7 @@ impl Waits {
                         return None;
                     }
                     wait.skipped_through = self.last;
-                } else if may_be_certified(replica, &slot.lane()) {
+                } else if replica.may_be_certified(&slot.lane()) {
                     return None;
                 }
             }
@@ -300,23 +300,4 @@ fn own_and_overdue_locks(replica: &Replica, account: Address) -> Found {
         slots: locked.map(|all| all.sender().slot(all.last())).collect(),
         has_skipped: frozen.next().is_some() || may_have_dropped,
     }
-}
-
-/// Whether the sender's first lock will settle or be found contested, and so is worth waiting for.
-///
-/// If not, its locks are all dormant: they follow a gap, or are unfunded, or pay too little to open their recipient's
-/// account. To pass over those is safe, because a read relies on us only for the certified transfers that we voted for, and
-/// none of those is dormant here:
-///
-/// - When we voted, our balance paid for it and for the unsettled transfers before it in its run. Those are certified with
-///   it, so no others can take their slots. Nothing else lowers that balance, and no account is ever closed.
-/// - If we have since lost our disk, we adopted the lock from another honest voter, and first followed that one's feed. So
-///   we have settled all that it had, and the same holds.
-fn may_be_certified(replica: &Replica, sender: &Lane) -> bool {
-    let safety = replica.safety();
-    let locked = safety.locks().of(sender);
-    let first = locked.and_then(|locked| locked.get(safety.ledger().next(sender)));
-    // An opening that may be certified counts as frozen, so it does not come here.
-    first.is_some_and(|lock| lock.equivocation().is_some() && !lock.signed.transfer.slot().opens())
-        || replica.live_locks(sender).next().is_some()
 }

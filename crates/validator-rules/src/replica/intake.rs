@@ -58,13 +58,25 @@ struct Brought {
 pub(super) struct Intake {
     brought: BTreeMap<Bringer, Brought>,
     voting_reserve: VotingReserve,
-    /// When we last became short of room.
-    pub short_since: Instant,
+    /// Until when we hope for a checkpoint, since we last became short of room.
+    hopes_until: Instant,
     /// When a collector last asked for a vote on a transfer that had not settled, and that transfer.
     collected: Option<(Instant, SignedTransfer)>,
 }
 
 impl Replica {
+    pub fn set_disk_pressure(&mut self, disk_pressure: DiskPressure) {
+        if self.disk_pressure == DiskPressure::Normal {
+            self.intake.hopes_until = self.now.steady + SHORT_BEFORE_RESERVE;
+        }
+        self.disk_pressure = disk_pressure;
+    }
+
+    /// Only a vault can free the disk, so the voting reserve need not wait.
+    pub fn expect_no_checkpoint(&mut self) {
+        self.intake.hopes_until = self.now.steady;
+    }
+
     pub fn set_voting_reserve(&mut self, voting_reserve: VotingReserve) {
         self.intake.voting_reserve = voting_reserve;
     }
@@ -89,8 +101,7 @@ impl Replica {
 
     /// A checkpoint usually comes sooner, and then the budget is kept.
     fn has_long_been_short(&self) -> bool {
-        self.disk_pressure >= DiskPressure::High
-            && self.now.steady >= self.intake.short_since + SHORT_BEFORE_RESERVE
+        self.disk_pressure >= DiskPressure::High && self.now.steady >= self.intake.hopes_until
     }
 
     pub(super) fn has_voting_reserve(&self, least: VotingReserve) -> bool {

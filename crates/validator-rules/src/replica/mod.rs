@@ -264,13 +264,6 @@ impl Replica {
         self.disk_pressure
     }
 
-    pub fn set_disk_pressure(&mut self, disk_pressure: DiskPressure) {
-        if self.disk_pressure == DiskPressure::Normal {
-            self.intake.short_since = self.now.steady;
-        }
-        self.disk_pressure = disk_pressure;
-    }
-
     pub fn expect(&mut self, located: Located) {
         self.indexes.caches.expected = Some(located);
     }

@@ -37,6 +37,26 @@ impl Replica {
             })
     }
 
+    /// Whether the sender's first lock will settle or be found contested, and so is worth waiting for.
+    ///
+    /// If not, its locks are all dormant: they follow a gap, or are unfunded, or pay too little to open their recipient's
+    /// account. To pass over those is safe, because a read or a lookup relies on us only for the certified transfers that we voted for, and
+    /// none of those is dormant here:
+    ///
+    /// - When we voted, our balance paid for it and for the unsettled transfers before it in its run. Those are certified with
+    ///   it, so no others can take their slots. Nothing else lowers that balance, and no account is ever closed.
+    /// - If we have since lost our disk, we adopted the lock from another honest voter, and first followed that one's feed. So
+    ///   we have settled all that it had, and the same holds.
+    pub fn may_be_certified(&self, sender: &Lane) -> bool {
+        let safety = &self.safety;
+        let locked = safety.locks().of(sender);
+        let first = locked.and_then(|locked| locked.get(safety.ledger().next(sender)));
+        // An opening that may be certified counts as frozen, so it does not come here.
+        first.is_some_and(|lock| {
+            lock.equivocation().is_some() && !lock.signed.transfer.slot().opens()
+        }) || self.live_locks(sender).next().is_some()
+    }
+
     /// [`Safety::depth`](lantern_safety::Safety::depth), which is quicker if another thread has found the stake address.
     pub fn depth(&self, lane: &Lane) -> u16 {
         let located = self.indexes.caches.expected.as_ref();

@@ -1,6 +1,7 @@
 //! Z1016. An outage does not use up the first try of a lock that may never settle.
 
 use super::*;
+use lantern_protocol::wire::RequestError;
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 
 /// Every validator votes for `signed` just as an outage begins, and refuses its `rival`. Nobody is shown the certificate.
@@ -115,12 +116,17 @@ fn the_first_lookup_waits_for_a_try_however_recent_the_last_was() {
     }
 }
 
-fn is_denied(cluster: &mut Cluster, opening: SignedTransfer) -> bool {
-    let answer = cluster.ask(0, Request::Receipt(opening.transfer.slot()));
-    answer
-        == Some(Reply::Rejected(
-            lantern_protocol::wire::RequestError::Unsettled,
-        ))
+/// Why validator 0 shows no receipt, if it shows none.
+fn look_up(cluster: &mut Cluster, signed: SignedTransfer) -> Option<RequestError> {
+    match cluster.ask(0, Request::Receipt(signed.transfer.slot())) {
+        Some(Reply::Rejected(why)) => Some(why),
+        _ => None,
+    }
+}
+
+/// Whether it neither shows the receipt nor has the lookup wait.
+fn is_denied(cluster: &mut Cluster, signed: SignedTransfer) -> bool {
+    look_up(cluster, signed).is_some_and(|why| why != RequestError::Busy)
 }
 
 #[test]
@@ -133,14 +139,26 @@ fn nor_is_its_receipt_denied() {
     assert_eq!(rows(&cluster, 0).len(), 5);
 }
 
-/// What is left of Z1701.
+/// Bug Z1701.
 #[test]
-#[should_panic(expected = "its receipt is denied")]
 fn a_certified_openings_receipt_is_not_denied_while_a_voter_lags() {
     let (mut cluster, opening) = certify_past_a_laggard(false);
-    for _ in 0..2 {
-        assert!(!is_denied(&mut cluster, opening), "its receipt is denied");
-        cluster.run(3_000);
+    let mut answers = Vec::new();
+    for _ in 0..45 {
+        answers.push(look_up(&mut cluster, opening));
+        cluster.run(100);
+    }
+    assert!(!answers.contains(&Some(RequestError::Unsettled)));
+    assert!(answers.contains(&Some(RequestError::Undecided)));
+}
+
+/// Whenever the voter catches up, and however the waits for a try then fall.
+#[test]
+fn no_read_leaves_out_a_certified_opening_without_saying_so() {
+    for (lag, catches_up) in [(2_000, true), (62_000, true), (70_000, false)] {
+        let (mut cluster, _) = certify_past_a_lag_of(lag, catches_up);
+        let counters = cluster.read(SHOP, HONEST).expect("the read ends").counters;
+        assert!(counters.undecided || rows(&cluster, 0).len() == 5);
     }
 }
 
@@ -206,12 +224,13 @@ fn other_accounts_certificates_do_not_use_up_a_first_try() {
     assert_eq!(read(&mut cluster, SHOP).0, 15);
 }
 
-/// What is left of Z2102.
+/// Bug Z2102. So many do not hold up a lookup or a read, but both say that they do not know.
 #[test]
-#[should_panic(expected = "its receipt is denied")]
-fn nor_do_they_among_over_a_thousand_first_tries() {
+fn among_over_a_thousand_first_tries_no_receipt_is_denied() {
     let (mut cluster, paid) = certify_while_others_are_finished(1_025);
-    assert!(!is_denied(&mut cluster, paid), "its receipt is denied");
+    assert_eq!(look_up(&mut cluster, paid), Some(RequestError::Undecided));
+    let (balance, is_undecided) = read(&mut cluster, SHOP);
+    assert!(is_undecided || balance == 5 + 10 * 1_025);
 }
 
 /// Bug Z2103.
