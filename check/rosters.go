@@ -14,7 +14,7 @@ import (
 var rosterChecks = []Check{
 	commands("D118/too-few", "too-few"),
 	inTime("D118/opens", "roster"),
-	comesBack("D120/moved", "roster-move", "roster-version"),
+	comesBack("D120/moved", "roster-move"),
 	inTime("D120/found", "found"),
 	besideFault("D120/payments", func(f Fault) bool { return strings.HasPrefix(f.Kind, "roster") }),
 }

@@ -1752,3 +1752,12 @@ Two tests in `gateway-rules/tests/gateway/feed.rs` found the fast sources by who
 
 - `a_voter_does_not_call_a_slot_unsettled_while_its_lock_may_be_certified` demanded `Unsettled` for split votes, one of which may be certified. It now demands `Undecided`.
 - The two expected failures in `lanes/outages.rs` are plain tests that demand `Undecided`. That file's other tests take that answer for a denial too, so they are as strict as before.
+## Networks that do not thaw
+
+No validator or gateway starts on one now, so no test can run one. Clients keep their rules for a network that they do not *know* to thaw.
+
+- `a_network_that_does_not_thaw_refuses_openings…`, `an_account_that_froze_before_the_roster_thaws…` and the assertions on `Lock::in_brief` tested deleted branches, and are gone.
+- `a_store_of_version_5_opens_whole` is stricter: it first demands the refusal, with every file unchanged, and then saves a roster.
+- `a_roster_lets_an_account_thaw…` is now `on_a_network_from_before_lanes_wallets_learn_of_thawing…`. Its roster moves a validator, and no longer raises the version. **So no test on real processes raises one,** until there is a version 2 to open.
+- `an_account_that_can_never_thaw…` moved to `hostile_gateways.rs`. It, `where_no_account_can_thaw_a_recipient…` there, and that test's twin in Python keep their assertions, behind a gateway that hides the roster.
+- The outside check's `-upgrade-from` takes 0.2.0. Its act `roster-version` became `thaw-frozen`, and `D121/too-soon` is gone.

@@ -31,6 +31,16 @@ honest build ever wrote. A committee's number takes the high half of a count tha
 
 The first plan was to put a flag in a time's top bit. But a test's liar may sign any time, and then a value would not read back as it was written. With a mark, the one awkward time can be escaped.
 
+## What went with it
+
+Wires 3 and 4, seals, and three requests that nobody sent are deleted. So are the validator's branches for a network that does not thaw, which it now refuses to run.
+
+**The clients' branches for such a network stay.** Most tests of the SDKs and of the shop run on mock networks that do not thaw, so they test a mode that no supported network has.
+With the mocks switched to thawing, 10 of the Rust SDK's 190 tests failed. So did 53 of the shop's, and the run was cut off after 150 s, with 220 passed. Those failures were not looked into, and some may be real bugs.
+The TypeScript SDK's main mock has no lanes at all. Convert those mocks first, and then replace the branches by one refusal.
+
+`read.rs` and `lane_read.rs` stay apart. They already share their verification, and what is left is two layouts that differ on the wire.
+
 ## What it costs
 
 With the zero lineup, nothing on the wire or the disk. Among 100 validators any other takes 808 bytes in a plain batch or read. In a compact batch it takes 805 when it changes, and

@@ -2,7 +2,7 @@
 
 mod harness;
 
-use harness::{Net, Outcome, Process, Server::*, eventually, votes::votes_for};
+use harness::{Net, Outcome, PATIENCE, Process, Server::*, eventually, votes::votes_for};
 use lantern_client::{Client, Payment, Wallet, gateway_rank};
 use lantern_net::Frame;
 use lantern_protocol::{
@@ -842,15 +842,66 @@ fn joining_follows_no_redirect_and_prints_none_of_a_gateways_words() {
     join(&honest).ok();
 }
 
+/// Arguments for a wallet that cannot learn that its network thaws, and that is told nothing when it asks about `words`.
+fn unaware_of_thawing(net: &Net, words: String) -> (String, String) {
+    net.copy_folder_without_rosters();
+    let is_taken = move |request: &str| request.contains("/v1/rosters") || request.contains(&words);
+    let gateway = hostile_if(net, is_taken, hold);
+    (format!("--network unaware --gateway {gateway}"), gateway)
+}
+
+#[tokio::test]
+async fn an_account_that_may_never_thaw_is_paid_only_with_even_if_frozen() {
+    let mut net = Net::prepare("");
+    net.refound_without_lanes();
+    let [first, second] = ["bob", "shop"].map(|to| net.sign("alice", 0, net.address(to), 100_000));
+    (0..3).for_each(|id| net.launch(Validator(id)));
+    net.launch(Gateway(0));
+    let alice = net.address("alice");
+    let mut before = net.balance(alice);
+    // With only two running, nobody can finish the first before the second has its lock.
+    net.kill(Validator(2));
+    assert!(votes_for(&net, 0, first).await && votes_for(&net, 1, second).await);
+    net.launch(Validator(2));
+
+    let (unaware, gateway) = unaware_of_thawing(&net, "/v1/rosters".into());
+    let pay = format!("pay {alice} 0.01 --wallet localnet/wallets/bob {unaware}");
+    // A payment waits only a moment to hear of a freeze, and the proof takes time to spread.
+    eventually("the payment is refused", || {
+        before = net.balance(alice);
+        let outcome = net.run(&pay);
+        let is_refused = outcome.code != Some(0);
+        if is_refused {
+            outcome.fails("add --even-if-frozen");
+        }
+        is_refused
+    });
+    assert_eq!(net.balance(alice), before);
+    let network = lantern_net::NetworkFolder::load_genesis(&net.path("unaware")).unwrap();
+    let client = Client::new(network, &[gateway])
+        .unwrap()
+        .with_timeout(PATIENCE);
+    let list = [net.address("bob"), alice];
+    client.check_none_frozen(&list[..1]).await.unwrap();
+    let refused = client.check_none_frozen(&list).await;
+    assert!(matches!(
+        refused,
+        Err(lantern_client::Error::RecipientFrozen)
+    ));
+
+    net.run(&format!("{pay} --even-if-frozen")).ok();
+    assert_eq!(net.balance(alice), before + 1);
+}
+
 /// Bug F30.
 #[test]
-fn where_no_account_can_thaw_a_recipient_that_cannot_be_checked_is_not_paid() {
+fn where_no_account_is_known_to_thaw_a_recipient_that_cannot_be_checked_is_not_paid() {
     let mut net = Net::prepare("");
     net.refound_without_lanes();
     let net = net.started();
     let bob = net.address("bob");
-    let slow = hostile(&net, &format!(r#""account":"{bob}""#), hold);
-    let pay = format!("pay {bob} 1 --gateway {slow}");
+    let (slow, _) = unaware_of_thawing(&net, format!(r#""account":"{bob}""#));
+    let pay = format!("pay {bob} 1 {slow}");
     assert_eq!(
         net.run(&format!("{pay} --timeout 6")).fails("")["code"],
         "unanswered"

@@ -253,7 +253,7 @@ async fn a_payment_that_is_cancelled_by_its_id_moves_nothing_and_the_history_add
 }
 
 #[tokio::test]
-async fn a_roster_lets_an_account_thaw_that_froze_on_a_network_from_before_lanes() {
+async fn on_a_network_from_before_lanes_wallets_learn_of_thawing_and_operators_pass_a_roster() {
     let mut net = Net::prepare("--reserve 0.10");
     net.refound_without_lanes();
     (0..4).for_each(|id| net.launch(Validator(id)));
@@ -261,9 +261,11 @@ async fn a_roster_lets_an_account_thaw_that_froze_on_a_network_from_before_lanes
     let [bob, shop] = ["bob", "shop"].map(|name| net.address(name));
     votes_on(&net, [0, 1, 2, 3], net.sign("bob", 0, shop, 2 * FUNDS)).await;
     let withheld = split(&mut net).await;
-    net.run("thaw").fails("two");
-    let running = open(&net, LAPTOP);
-    assert!(!running.client().can_thaw().await);
+    net.copy_folder_without_rosters();
+    let unaware = lantern_net::NetworkFolder::load_genesis(&net.path("unaware")).unwrap();
+    let client = lantern_client::Client::new(unaware, &net.folder.peers.gateways).unwrap();
+    let running = Wallet::open(&net.path(LAPTOP), client.with_timeout(harness::PATIENCE)).unwrap();
+    assert!(!running.client().network().thaws());
 
     let operate = |id: u16, command: &str| {
         net.run(&format!(
@@ -279,7 +281,8 @@ async fn a_roster_lets_an_account_thaw_that_froze_on_a_network_from_before_lanes
     operate(0, "approve seat.json").fails("does not hold a draft");
     net.run("roster draft seat.json seat.json").fails("twice");
     net.run("roster draft seat.json --out rival.json").ok();
-    let draft = net.run("roster draft --protocol 1").ok();
+    operate(0, "describe --endpoint 127.0.0.1:2 --out other.json").ok();
+    let draft = net.run("roster draft other.json").ok();
 
     // Validator 3 is dark, so all of the others must agree.
     let awaits = |reason: &str| {
@@ -298,12 +301,11 @@ async fn a_roster_lets_an_account_thaw_that_froze_on_a_network_from_before_lanes
     assert_eq!(operate(2, "revoke").ok()["revoked"], true);
     awaits("no_approval");
     operate(2, "approve roster.json").ok();
-    assert_eq!(net.run("roster status --until 1").ok()["protocol"], 1);
-    operate(2, "approve rival.json").fails("does not follow roster 1");
+    assert_eq!(net.run("roster status --until 2").ok()["protocol"], 1);
+    operate(2, "approve rival.json").fails("does not follow roster 2");
 
-    eventually("the gateway has the roster", || {
-        net.run("thaw").code == Some(0)
-    });
+    std::fs::remove_file(net.path("localnet/network/rosters.json")).unwrap();
+    net.run("thaw").ok();
     let payment = Payment {
         recipient: bob,
         amount: 50_000,
@@ -320,6 +322,8 @@ async fn a_roster_lets_an_account_thaw_that_froze_on_a_network_from_before_lanes
             .thaws()
     };
     assert!(!thaws());
+    net.run("gateway --config localnet/gateways/0/gateway.toml")
+        .fails("lantern roster fetch");
     net.run("roster fetch").ok();
     assert!(thaws());
 }

@@ -125,6 +125,18 @@ impl NetworkFolder {
         Ok(Self { network, peers })
     }
 
+    /// As [`Self::load`], for a validator or a gateway. Those serve only a network that is known to thaw.
+    pub fn load_to_serve(path: &Path) -> Result<Self, FileError> {
+        let folder = Self::load(path)?;
+        if !folder.network.thaws() {
+            let why = "this network was founded before accounts could thaw, and the folder has no roster that lets them. \
+                Nothing was changed. If that roster has opened, run `lantern roster fetch` for this folder. If not, go back to \
+                release 0.2.0, have a quorum of operators approve `lantern roster draft --protocol 1`, fetch it, and then upgrade";
+            return Err(FileError::new(path, why));
+        }
+        Ok(folder)
+    }
+
     /// Reads the addresses at `path` again, for a server that runs on `network`.
     pub fn reload(path: &Path, network: &Network) -> Result<Peers, FileError> {
         let folder = Self::load(path)?;

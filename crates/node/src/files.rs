@@ -37,7 +37,7 @@ pub(crate) struct Files {
 impl Files {
     pub fn load(config: &Config) -> Result<Self, Error> {
         archive::check(config)?;
-        let folder = NetworkFolder::load(&config.network)?;
+        let folder = NetworkFolder::load_to_serve(&config.network)?;
         let network = Arc::new(
             folder
                 .network

@@ -225,7 +225,7 @@ impl Network {
     }
 
     /// Whether validators are known to vote for openings, so that a frozen account can thaw. Where the genesis does not say so,
-    /// a client [learns](Self::follow) it from a roster. A validator never asks this: it goes by the rosters in its own log.
+    /// a client [learns](Self::follow) it from a roster. Validators and gateways do not start until their folder shows it.
     pub fn thaws(&self) -> bool {
         Protocol(self.known_protocol.load(Relaxed)) >= Protocol::THAWS
     }

@@ -1,6 +1,7 @@
 import json
 import pickle
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -305,13 +306,16 @@ def test_results_can_be_pickled(wallet, client, shop):
         assert pickle.loads(pickle.dumps(value)) == value
 
 
-def test_where_no_account_can_thaw_a_recipient_must_be_shown_not_to_be_frozen(tmp_path, shop):
+def test_where_no_account_is_known_to_thaw_a_recipient_must_be_shown_not_to_be_frozen(tmp_path, shop):
     with (
         new_localnet(tmp_path / "old", thaws=False) as folder,
-        lossy_gateway(folder, lambda path, body: path.startswith("/v1/reads") and shop.encode() in body) as url,
+        lossy_gateway(folder, lambda path, _: "rosters" in path) as hiding,
+        lossy_gateway(
+            folder, lambda path, body: "rosters" in path or ("reads" in path and shop.encode() in body)
+        ) as url,
     ):
-        network = Network(folder / "network")
-        client = Client(network, timeout=120)
+        network = Network(shutil.copytree(folder / "network", tmp_path / "copy", ignore=lambda *_: ["rosters.json"]))
+        client = Client(network, [hiding], timeout=120)
         sound, blind, hurried = (
             Wallet(folder / "wallets/faucet", it)
             for it in (client, Client(network, [url], timeout=120), Client(network, [url], timeout=3))

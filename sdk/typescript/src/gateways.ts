@@ -4,6 +4,7 @@
 // is all one case: ask the next. Every request is safe to repeat, so several may be in flight at once.
 // Transfers, which gateways queue, follow retry.ts instead.
 
+import { UnknownCommittee } from "./committee.ts";
 import { demand, LanternError } from "./errors.ts";
 import { Pulses, type Ask } from "./health.ts";
 import { BINARY, decodeReceipt } from "./receipt-bytes.ts";
@@ -209,7 +210,9 @@ export class Gateways {
         return mine.then(() => keepAsking(url, signal, endTurn));
       });
       const won = await Promise.any(tries).catch(() => {
-        throw new LanternError("unreachable", { cause: new AggregateError(failures.values()) });
+        const cause = new AggregateError(failures.values());
+        const message = cause.errors.find((it) => it instanceof UnknownCommittee)?.message;
+        throw new LanternError("unreachable", { cause, message });
       });
       this.#urls = this.#ledBy(won.url);
       return won.value;

@@ -5,6 +5,7 @@
 #![allow(dead_code, reason = "each test file uses a part of it")]
 
 pub mod links;
+mod old_network;
 pub mod reloading;
 pub mod shop;
 pub mod votes;
@@ -217,18 +218,28 @@ impl Net {
         library
     }
 
-    /// Founds a prepared network again, as it was done before accounts could thaw.
+    /// Founds a prepared network again, as it was done before accounts could thaw, and saves the roster that has since let them.
     pub fn refound_without_lanes(&mut self) {
         let mut genesis = self.network().genesis().clone();
         genesis.epoch = 0;
         self.folder.network = Network::new(genesis).unwrap();
         self.folder.save(&self.path("localnet/network")).unwrap();
+        let key = |id| {
+            let path = self.path(&format!("localnet/validators/{id}/validator.key"));
+            lantern_net::KeyFile::load_for(&path, self.network()).unwrap()
+        };
+        old_network::save_thawing_roster(&self.path("localnet/network"), key);
         for id in self.network().validators() {
             let home = format!("localnet/validators/{id}");
             std::fs::remove_dir_all(self.path(&home).join("store")).unwrap();
             self.run(&format!("init --config {home}/validator.toml"))
                 .ok();
         }
+    }
+
+    /// Makes the network folder `unaware`, which has no rosters.
+    pub fn copy_folder_without_rosters(&self) {
+        self.folder.save(&self.path("unaware")).unwrap();
     }
 
     pub fn launch(&mut self, server: Server) {

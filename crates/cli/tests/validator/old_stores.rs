@@ -1,7 +1,10 @@
 //! Stores that earlier releases wrote.
 
-use crate::cluster::{ALL, Cluster};
+use crate::cluster::{ALL, Cluster, wallet};
 use std::{fs, path::Path, process::Command};
+
+#[path = "../harness/old_network.rs"]
+mod old_network;
 
 /// The real binary of `8cf3c353` wrote `store-5`, as validator 0 of these tests' network. It made a checkpoint of 28 transfers,
 /// settled three more, locked one, and was killed.
@@ -23,6 +26,20 @@ async fn a_store_of_version_5_opens_whole() {
     let mut copy = Command::new("cp");
     copy.arg("-R").args([&old.join("store"), &config.store]);
     assert!(copy.status().unwrap().success());
+
+    // Its network cannot thaw yet.
+    for command in ["validator", "trust"] {
+        let refused = cluster.lantern(0, command);
+        let why = String::from_utf8_lossy(&refused.stderr);
+        assert!(
+            !refused.status.success() && why.contains("lantern roster draft --protocol 1"),
+            "{why}"
+        );
+    }
+    let mut compare = Command::new("diff");
+    compare.arg("-r").args([&old.join("store"), &config.store]);
+    assert!(compare.status().unwrap().success(), "nothing was changed");
+    old_network::save_thawing_roster(&config.network, |id| wallet(200 + id as u8));
 
     // One that doubts its disk shows no balances.
     assert!(cluster.lantern(0, "trust").status.success());

@@ -17,7 +17,7 @@ pub struct ReportedLock {
     pub conflicting: Option<SignedTransfer>,
     /// Further transfers in the slot, which it kept.
     pub others: Vec<SignedTransfer>,
-    /// Whether its peers reported still more transfers in this slot, which it did not keep. On a network that thaws,
+    /// Whether its peers reported still more transfers in this slot, which it did not keep. On a network that has always thawed,
     /// no payment among those is larger than the second largest that it kept.
     pub has_more: bool,
 }

@@ -232,22 +232,6 @@ fn every_order_of_certificates_gives_the_same_rows() {
 }
 
 #[test]
-fn a_network_that_does_not_thaw_refuses_openings_and_still_settles_them() {
-    let mut node = Node::voting();
-    let genesis = Genesis {
-        epoch: 0,
-        ..network().genesis().clone()
-    };
-    node.safety.network = Arc::new(Network::new(genesis).unwrap());
-    node.safety.rosters = lantern_protocol::Rosters::new(&node.safety.network);
-    let refusal = node.refusal(&[opening(1, RESERVE)]);
-    assert_eq!(refusal, Some((0, VoteRefusal::Gap { next: 0 })));
-
-    node.settle(&[opening(1, RESERVE)]);
-    assert_eq!(highest(&node).lane().number, 1);
-}
-
-#[test]
 fn on_an_older_network_a_lock_that_dropped_a_rival_allows_no_base() {
     let mut node = told_of(&many(|amount| alice(0, amount)));
     let beyond = |node: &Node| {

@@ -1,9 +1,9 @@
 //! Step 2, as the peer that is asked: fence, and then report.
 
 use super::{Loss, Stage};
-use crate::{Duration, Lock, Pending, Safety, WallTime};
+use crate::{Duration, Pending, Safety, WallTime};
 use lantern_protocol::{
-    Position, Protocol, Signed, Slot,
+    Position, Signed, Slot,
     wire::{MAX_REPORT, Report, RequestError},
 };
 
@@ -41,11 +41,7 @@ impl Safety {
             self.raise_fence(now, fence.time())?;
         }
         let page = |fence: Fence| self.locks.page_issued_by(fence.time(), after, MAX_REPORT);
-        let mut held = fence.map(page).unwrap_or_default();
-        // On any other network, the asker may speak less than version 5.
-        if self.protocol() < Protocol::THAWS {
-            held = held.iter().map(Lock::in_brief).collect();
-        }
+        let held = fence.map(page).unwrap_or_default();
 
         // The report waits for the fence's record, so that no crash can lower the fence again.
         Ok(self.wal.hold(Report {

@@ -2,8 +2,8 @@
 
 use super::*;
 use lantern_protocol::{
-    Ballot, Nonce, Position, Protocol, Roster, Signed, Step, encode,
-    wire::{Delivery, RelayPayload, RelayedMessage, Reply, Request, RequestFrame},
+    Ballot, Nonce, Position, Roster, Signed, Step, encode,
+    wire::{RelayPayload, RelayedMessage, Reply, Request, RequestFrame},
 };
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 
@@ -263,42 +263,6 @@ fn a_long_chain_outlives_pruning_and_reaches_a_validator_that_slept_or_lost_its_
     joins(&mut cluster, 0);
     assert!(cluster.count(0, Event::Installed) > 0);
     assert_eq!(cluster.rosters(0).id(), last.id());
-}
-
-#[test]
-fn an_account_that_froze_before_the_roster_thaws_though_one_validator_has_yet_to_switch() {
-    let mut cluster = old_network();
-    let founding = cluster.founding.clone();
-    scatter(&mut cluster);
-    let withheld = pocket(
-        &mut cluster,
-        &[founding.transfer(ALICE, 0, SHOP, 10)],
-        &[0, 1],
-    );
-    let rival = cluster.batch(&[founding.transfer(ALICE, 0, RIVAL, 30)]);
-    cluster.collect(&rival, &[2, LIAR], &[]);
-    hush(&mut cluster, &[1, 2, LIAR]);
-    cluster.heal();
-    cluster.isolate(0);
-
-    let opening = founding.opening(ALICE, 1, 30);
-    let is_accepted = |cluster: &mut Cluster, voter| {
-        let (_, refusals) = cluster.vote(voter, &cluster.batch(&[opening])).unwrap();
-        refusals.is_empty()
-    };
-    assert!(!is_accepted(&mut cluster, 1));
-    open_next(&mut cluster, &[1, 2, LIAR]);
-    assert!(!is_accepted(&mut cluster, 0));
-
-    let thawed = cluster.pay(opening, &[1, 2, LIAR]);
-    let payment = founding.transfer(ALICE, opening.transfer.sequence + 1, SHOP, 70);
-    let paid = cluster.pay(payment, &[1, 2, LIAR]);
-    for receipt in [thawed, paid, withheld] {
-        assert_eq!(cluster.deliver(0, receipt), Ok(Delivery::Settled));
-    }
-    assert!(cluster.rosters(0).protocol() < Protocol::THAWS);
-    cluster.heal();
-    settles(&mut cluster, ALL, SHOP, 80);
 }
 
 #[test]

@@ -188,8 +188,8 @@ impl Replica {
         let payment = &hint.transfer.transfer;
         let locked = self.safety.locks().of(&payment.lane());
         let lock = locked.and_then(|locked| locked.get(payment.sequence));
-        let is_news = self.safety.protocol() >= lantern_protocol::Protocol::THAWS
-            && lock.is_some_and(|lock| lock.candidates().any(|one| one.transfer == *payment))
+        let is_news = lock
+            .is_some_and(|lock| lock.candidates().any(|one| one.transfer == *payment))
             && !self.indexes.contests.blocked.contains_key(&payment.lane())
             && self.may_be_refused_for(&hint)
             && self.safety.is_blocked(&hint);
