@@ -37,6 +37,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 |---|---|---|
 | [A seeded mix of all three wallets](decisions/a-seeded-mix-of-wallets.md) | One test holds three SDKs on two devices to the final ledger. | Holds |
 | [Lineups](decisions/lineups.md) | One rule for lost disks, twins and new keys: a quorum counts only among the lives that its batch names. | Being built |
+| [Building lineups](decisions/building-lineups.md) | Which of its rules are in the code, where they depart from it, and what liars who claim cost. | Being built |
 | [Lineups: the readings](decisions/lineups-readings.md) | Thirty flaws that two fresh readers found in that design. | A record |
 | [Lineups: the model](decisions/lineups-model.md) | How far that design is checked, and what is only argued. | Holds |
 | [Tenures without clocks](decisions/tenures-without-clocks.md) | Twins and key files are ordered by tenures, and not by clocks. | Partly holds |

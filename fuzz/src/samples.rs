@@ -322,6 +322,7 @@ pub fn requests() -> Vec<Request> {
         Request::Tenure(tenure()),
     ];
     requests.extend(entries().into_iter().map(Request::Deliver));
+    requests.extend(life_requests());
     requests.push(Request::Unseen(lantern_protocol::wire::Unseen {
         account: slot.sender,
         lanes: true,
@@ -451,6 +452,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         read_replies(),
         roster_replies().into(),
         lineups::replies().into(),
+        life_replies().into(),
     ]
     .concat();
     (replies.into_iter().chain(later))
@@ -538,6 +540,58 @@ fn roster_replies() -> [Reply; 3] {
             held: vec![tenure()],
             reported: 4,
         }),
+    ]
+}
+
+fn claims() -> Claims {
+    let life = Life::new(0, 1 << 44).expect("it fits");
+    Claims(vec![signed(1, life), signed(3, life)])
+}
+
+fn life_requests() -> [Request; 4] {
+    let claim = claims().0.remove(0);
+    let lineup = Lineup::new(0, [Life::ZERO, claim.statement, Life::ZERO, Life::ZERO]);
+    [
+        Request::LifeReport(claim.statement, None),
+        Request::Claims(lineup.clone(), Some(claim)),
+        Request::Lodge(claims()),
+        Request::WantBallot(roster().roster.ballot(7, Step::Back), lineup),
+    ]
+}
+
+fn life_replies() -> [Reply; 3] {
+    let [own, yours] = [0, 1].map(|at| Some(claims().0.remove(at)));
+    let position = Position {
+        incarnation: 1 << 44,
+        index: 9,
+    };
+    let held = vec![transfer([0, 0, 1, 1]).into()];
+    [
+        Reply::Claims(ShownClaims {
+            claims: claims(),
+            wants_own: true,
+        }),
+        Reply::Survey(Box::new(Survey {
+            stage: LifeStage::Vouched,
+            claim: own,
+            position,
+            is_lodged: true,
+            your_claim: yours,
+            your_end: Some(signed(3, position)),
+        })),
+        Reply::LifeReport(Box::new(LifeReport {
+            life: claims().0[0].statement,
+            stage: LifeStage::Voting,
+            floors: claims(),
+            turn: 7,
+            roster: Some(roster()),
+            page: Report {
+                position,
+                held,
+                more: false,
+                yours: None,
+            },
+        })),
     ]
 }
 

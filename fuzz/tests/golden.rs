@@ -181,7 +181,7 @@ fn requests_keep_their_bytes() {
     let compact = frames.map(|frame| decode::<RequestFrame>(&frame).unwrap().request);
     let padding = Request::Padding(vec![0; 3]);
 
-    let name = names!(Request: Coverage Compact ShortKey Shorten MayWait
+    let name = names!(Request: Claims Lodge LifeReport WantBallot Coverage Compact ShortKey Shorten MayWait
         AwaitParts Unseen
         Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
@@ -219,7 +219,7 @@ fn replies_keep_their_bytes() {
     };
     let replies = seeds("answer").map(|answer: ReplyFrame| answer.reply);
 
-    let name = names!(Reply: PartBarrier PartResult PartLaneResult Pushed Coverage
+    let name = names!(Reply: Claims Survey LifeReport PartBarrier PartResult PartLaneResult Pushed Coverage
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
         Page Entries Report Rejected Notices Timing SharedEntries LaneResult Lanes Spell
@@ -285,6 +285,7 @@ fn records_keep_their_bytes() {
         Request::Ballot(signed) if signed.statement.lineup.is_zero() => {
             Some(Record::Ballot(signed.statement))
         }
+        Request::Lodge(claims) => Some(Record::Floors(claims.0)),
         _ => None,
     });
     let rosters = seeds("answer").filter_map(|answer: ReplyFrame| match answer.reply {
@@ -315,9 +316,11 @@ fn records_keep_their_bytes() {
         Record::Established(true),
         Record::Alone(lantern_protocol::time::WallTime(7)),
         Record::Reported(vec![(3, lantern_protocol::time::WallTime(7))]),
+        // Its fields are private: no admitted claim, an anchor, one claim since, a jump, and a closed turn.
+        Record::Life(decode(&encode(&(0u8, true, vec![9u64], 2u8, 7u64))).unwrap()),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established Alone Reported);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established Alone Reported Floors Life);
     pin_kinds(
         STORE,
         "records",
@@ -333,6 +336,7 @@ fn records_keep_their_bytes() {
 fn the_kinds_inside_messages_keep_their_order() {
     pin_plain::<Invalid>("invalid");
     pin_plain::<Phase>("phases");
+    pin_plain::<LifeStage>("stages");
     pin_plain::<Delivery>("deliveries");
 }
 

@@ -3,9 +3,11 @@
 //! The rules are state machines: inputs in, effects out. Nothing in them touches a socket, a file, a clock or a source
 //! of randomness, so the real processes and the simulator drive the same code.
 
+mod claims;
 mod limits;
 mod tuning;
 
+pub use claims::LineupMaker;
 pub use limits::{Backoff, BoundedMap, RateLimit, RelayLimit};
 pub use tuning::{OFFER_LASTS, READ_LIFETIME};
 

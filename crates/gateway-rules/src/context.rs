@@ -1,8 +1,8 @@
 //! What every part of the gateway shares: the time, the peers, the clients and the queue of effects.
 
 use super::{
-    Effect, Failure, Meter, Quorum, Response, Settings, Ticket, clients::Clients, owed::Owed,
-    peers::Peers, rests::Rests, siblings::Siblings,
+    Effect, Failure, Meter, Quorum, Response, Settings, Ticket, clients::Clients, lineups::Lineups,
+    owed::Owed, peers::Peers, rests::Rests, siblings::Siblings,
 };
 use crate::Time;
 use lantern_protocol::{
@@ -24,6 +24,7 @@ pub struct Context {
     pub wall: WallTime,
     pub peers: Peers,
     pub owed: Owed,
+    pub lineups: Lineups,
     pub clients: Clients,
     pub rests: Rests,
     pub siblings: Siblings,
@@ -46,6 +47,7 @@ impl Context {
                 2 * settings.max_queue,
             ),
             peers: Peers::new(&network),
+            lineups: Lineups::new(&network),
             network,
             settings,
             now: Instant::ZERO,
@@ -151,6 +153,7 @@ impl Context {
             let id = self.ask_all(Request::Status);
             self.peers
                 .polled(self.now, id, self.siblings.is_backlog(self.now));
+            crate::lineups::poll(self);
             // No batch or read of ours need wait for these, so nothing else would bring this about.
             let mut needy = self.peers.stranded(self.now);
             needy.extend(self.peers.rejoining(self.now));

@@ -21,6 +21,7 @@ mod feed;
 mod flow;
 mod interface;
 mod lanes;
+mod lineups;
 mod long_turns;
 mod lookups;
 mod meter;
@@ -366,6 +367,7 @@ impl Gateway {
         context.owed.hear(from, id);
         match reply {
             Reply::Relayed(relayed) => relay::carry(context, from, relayed),
+            Reply::Claims(shown) => context.lineups.hear(from, &shown),
             reply if self.quorum_calls.awaits(id) => {
                 self.quorum_calls.hear(context, from, id, reply)
             }

@@ -20,7 +20,7 @@ use super::{
 };
 use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
-    Address, BASE_DEPTH, CreditsQuery, Lineup, MAX_DEPTH, Receipt, Slot, ValidatorId,
+    Address, BASE_DEPTH, CreditsQuery, MAX_DEPTH, Receipt, Slot, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
     wire::{AccountInfo, Delivery, Reply, Request, RequestError},
 };
@@ -122,7 +122,8 @@ impl QuorumCalls {
         ticket: Ticket,
         query: UndecidedQuery,
     ) {
-        let request = Request::Undecided(query.query, query.after, Lineup::ZERO);
+        let request =
+            Request::Undecided(query.query, query.after, context.lineups.current().clone());
         let mut unattended = self
             .open
             .iter_mut()

@@ -21,6 +21,7 @@
 //! when they ask again. Its proofs are as fresh as any, since each signs its reader's nonce.
 
 mod kinds;
+mod renewal;
 mod results;
 mod waiting;
 
@@ -39,7 +40,7 @@ use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
     Digest, PartBarrier, Query, Read, ReadBarrier, Signed, ValidatorId,
     api::Code,
-    wire::{Reply, Request},
+    wire::{Reply, Request, RequestError},
 };
 use lantern_safety::{Duration, Instant};
 use results::Results;
@@ -70,6 +71,7 @@ pub struct AuditId {
 struct OpenRead<Q: Kind> {
     read: Read<Q>,
     digest: Digest,
+    refusals: renewal::Refusals,
     /// What each reader wants, and where in the read that lies.
     spans: Vec<(Wanted<Q>, Range<usize>)>,
     /// One for each of those, until they time out.
@@ -170,6 +172,7 @@ impl<Q: Kind> Reads<Q> {
 
         match reply {
             Reply::ReadBarrier(barrier) if barrier.signer == from => open.add_barrier(barrier),
+            Reply::Rejected(RequestError::Fenced) => _ = open.refusals.by.insert(from),
             Reply::PartBarrier(part) if part.signer == from => open.add_part(part),
             reply => {
                 if let Some(answer) = Q::result_in(reply)
@@ -256,10 +259,12 @@ impl<Q: Kind> Reads<Q> {
             spans.push((wanted.clone(), first..queries.len()));
         }
         self.pace.sent(context.now, queries.len());
-        let read = Read::new(queries);
+        let lineup = context.lineups.current().clone();
+        let read = Read { queries, lineup };
         let id = context.ask_all(Q::request(read.clone()));
         let open = OpenRead {
             digest: read.id(),
+            refusals: renewal::Refusals::default(),
             read,
             spans,
             readers,
@@ -385,6 +390,7 @@ impl<Q: Kind> OpenRead<Q> {
 
     /// Sends the read again, and forwards barriers, if either is due.
     fn advance(&mut self, context: &mut Context, id: RequestId) {
+        self.renew_if_refused(context, id);
         let now = context.now;
         let quorum = context.network.quorum();
         if self.barriers.len() >= quorum {

@@ -333,8 +333,9 @@ impl Submit {
 
         let interval = self.flow.interval(context);
         self.flow.sent(context.now, transfers.len(), repeats);
-        let batch = SignedBatch::new(context.wall.0, transfers)
-            .expect("the pool gives whole, verified runs");
+        let batch =
+            SignedBatch::under(context.lineups.current().clone(), context.wall.0, transfers)
+                .expect("the pool gives whole, verified runs");
         self.rounds
             .insert(id, Round::start(context, id, batch, interval));
     }

@@ -34,9 +34,9 @@ mod signed;
 
 use crate::{Pending, Record, Safety, WallTime};
 use lantern_protocol::{
-    Ballot, BallotSignature, Protocol, ProvedRoster, Rank, Roster, Rosters, Signed, Step,
+    Ballot, BallotSignature, Lineup, Protocol, ProvedRoster, Rank, Roster, Rosters, Signed, Step,
     ValidatorId,
-    wire::{Reply, Report},
+    wire::{Reply, Report, RequestError},
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -45,6 +45,8 @@ pub(crate) struct Ballots {
     signed: signed::SignedBallots,
     /// Its own, which count for nothing until they could have left. So no proof holds a signature that a crash could disown.
     unsynced: VecDeque<Pending<Signed<Ballot>>>,
+    /// See [`Safety::cast_ballots`].
+    cast: BTreeMap<Step, Ballot>,
     /// The latest of each validator, for each step.
     heard: BTreeMap<(ValidatorId, Step), Signed<Ballot>>,
 }
@@ -70,6 +72,7 @@ impl Safety {
     }
 
     /// Signs the next ballot that is due, if any. `approved` is the verified draft that its operator approves.
+    /// Under lineups, only a vote to open is signed here, and any other is [cast](Self::cast_ballots).
     pub fn sign_ballot(
         &mut self,
         now: WallTime,
@@ -79,7 +82,7 @@ impl Safety {
         let is_open = |id| self.rosters.open().iter().any(|it| it.roster.id() == id);
         self.ballots.signed.forget_if(turn, is_open);
         let next = self.rosters.next();
-        let can_run = |roster: &Roster| roster.protocol <= Protocol::NEWEST;
+        let can_run = |roster: &Roster| roster.protocol <= self.newest;
 
         let bond = next.filter(|next| next.step == Step::Back);
         let commit = bond.map(|bond| (&bond.roster, bond.turn, Step::Commit));
@@ -101,6 +104,10 @@ impl Safety {
 
         // The record names the draft. So copies of this process that back rivals have different logs, and the anchor stops one.
         self.log_ballot(ballot);
+        if self.has_lineups() && ballot.step != Step::Open {
+            self.ballots.cast.insert(ballot.step, ballot);
+            return None;
+        }
         let signed = self.sign(ballot);
         let own = self.wal.hold(signed.clone());
         self.ballots.unsynced.push_back(own);
@@ -110,7 +117,46 @@ impl Safety {
     fn may_sign(&self, now: WallTime, ballot: Ballot) -> bool {
         let turn = ballot.turn;
         let rises = self.ballots.signed.allow(ballot, self.turn_at(now));
-        rises && self.check_may_vote(now, self.start_of(turn)).is_ok()
+        let is_open = ballot.step == Step::Open || turn > self.closed_turn();
+        rises && is_open && self.check_time(now, self.start_of(turn)).is_ok()
+    }
+
+    /// The turn of the highest ballot that it has logged.
+    pub(crate) fn last_ballot_turn(&self) -> u64 {
+        (self.ballots.signed.records().last()).map_or(0, |ballot| ballot.turn)
+    }
+
+    /// The backing and the commitment that it has logged last, since it began to vote. Under lineups, each validator makes its
+    /// own tally of those, since liars could see to it that no two name the same lineup.
+    pub fn cast_ballots(&self) -> impl Iterator<Item = Ballot> {
+        self.ballots.cast.values().copied()
+    }
+
+    /// Signs one of [those](Self::cast_ballots) under `lineup`.
+    ///
+    /// Floors only rise. So that gives no more than if it had signed under every lineup that it could, when it logged the ballot.
+    pub fn sign_ballot_under(
+        &self,
+        ballot: Ballot,
+        lineup: &Lineup,
+    ) -> Result<Pending<Signed<Ballot>>, RequestError> {
+        if self.ballots.cast.get(&ballot.step) != Some(&ballot) {
+            return Err(RequestError::NotKept);
+        }
+        self.check_lineup(lineup)?;
+        let lineup = lineup.id();
+        Ok(self.wal.hold(self.sign(Ballot { lineup, ..ballot })))
+    }
+
+    /// Begins its own tally of `ballot` under `lineup`, with its own signature.
+    pub fn begin_tally(&mut self, ballot: Ballot, lineup: &Lineup) {
+        let own = self.sign_ballot_under(ballot, lineup);
+        self.ballots.unsynced.extend(own);
+    }
+
+    /// Its life has ended, and what it cast is not the next life's to sign.
+    pub(crate) fn forget_cast_ballots(&mut self) {
+        self.ballots.cast.clear();
     }
 
     /// Whether a ballot from a fast clock keeps it from backing `draft` in the next turn.

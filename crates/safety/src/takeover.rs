@@ -102,7 +102,7 @@ impl Safety {
 
     /// Whether it waits for those answers.
     pub fn is_calling_roll(&self) -> bool {
-        self.takeovers.roll_call.is_some()
+        self.takeovers.roll_call.is_some() || self.awaits_denials()
     }
 
     /// `peer` knows of no successor.

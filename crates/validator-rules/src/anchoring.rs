@@ -64,6 +64,7 @@ pub struct Anchoring {
     /// The run of the server that last answered.
     run: Option<Digest>,
     is_swapping: bool,
+    is_copy: bool,
     /// What is left of the quarantine, once it has held the row.
     quarantine: Option<Millis>,
 }
@@ -87,12 +88,14 @@ impl Anchoring {
             changes: 0,
             run: None,
             is_swapping: false,
+            is_copy: false,
             quarantine: None,
         }
     }
 
     /// The store's files are copies. It claims the row and takes a fence, so that peers can stop the original.
     pub fn doubt_copy(&mut self) {
+        self.is_copy = true;
         self.standing = self.standing.max(Standing::Doubted);
     }
 
@@ -198,6 +201,7 @@ impl Anchoring {
 
     /// Sits out the quarantine, if a fence is to be taken, and keeps the row moving meanwhile.
     fn on_held(&mut self, restore: &mut Restore, row: Row, holder: Holder) -> Step {
+        restore.is_copy = self.is_copy;
         let (witness, start) = restore.consult(self.testimony, self.trusts_disk);
         let quarantine = match start {
             Start::Restart => 0,

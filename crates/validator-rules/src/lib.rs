@@ -11,7 +11,7 @@
 //! | `restore` | Builds a [`Validator`] from the disk. |
 //! | `requests` | Admits each request, and hands it to a component. |
 //! | this file | Routes each input, sets the order of a tick, and carries what one component must know of another. |
-//! | `finish`, `reads`, `rejoin`, `checkpoint`, `roster`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Carry ballots and rosters. Answer from the feed and the disk. |
+//! | `finish`, `reads`, `rejoin`, `lives`, `checkpoint`, `roster`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10), by fences or by lives. Make and install checkpoints. Carry ballots and rosters. Answer from the feed and the disk. |
 //! | `follow` | Follows every peer's feed, and trusts none (P9). |
 //! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
@@ -32,6 +32,7 @@ mod finish;
 mod follow;
 mod interface;
 mod jobs;
+mod lives;
 mod memory;
 mod net;
 mod reads;
@@ -66,7 +67,6 @@ pub use lantern_core::Time;
 pub use lantern_safety::{
     Extension, Locator, Lock, LogIndex, Record, RecoveryState, anchor, reports_needed,
 };
-pub use rejoin::Handover;
 pub use replica::Located;
 pub use restore::{Damaged, Identity, Restore, UNKNOWN_RECEIPTS};
 pub use standing::{Bar, Standing};
@@ -105,6 +105,10 @@ pub trait Machine: Send {
     fn validator(&self) -> &Validator;
 }
 
+/// What a validator knows and its disk does not, for the one that takes its place when the store is loaded again.
+#[derive(Clone, Debug)]
+pub struct Handover(rejoin::Handover, lives::Patience);
+
 /// One validator. Build it with [`Restore`], and drive it as a [`Machine`].
 #[derive(Debug)]
 pub struct Validator {
@@ -119,6 +123,9 @@ pub struct Validator {
     roll_call: RollCall,
     telling: rejoin::Telling,
     lookout: rejoin::Lookout,
+    joining: lives::Joining,
+    lodgings: lives::Lodgings,
+    showing: lives::Showing,
     /// Whether its load followed a break in the hold on the anchor, so that another process may have run before it.
     follows_break: bool,
     checkpoints: Checkpoints,
@@ -153,6 +160,9 @@ impl Machine for Validator {
                 self.replica.on_anchored(confirmed);
                 self.net.on_synced(&self.replica);
             }
+            Input::AnchorBreak if self.replica.safety().has_lineups() => {
+                self.joining.on_break(&mut self.replica)
+            }
             Input::AnchorBreak => {
                 self.telling.on_break();
                 self.lookout = rejoin::Lookout::new(&self.replica, &mut self.net);
@@ -176,6 +186,9 @@ impl Machine for Validator {
             Input::Approved(draft) => self.rostering.approve(draft.map(|it| it.into_inner())),
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
+        }
+        if self.replica.safety().has_lineups() {
+            self.joining.reload_if_stopped(&self.replica, &mut self.net);
         }
     }
 
@@ -203,6 +216,9 @@ impl Validator {
             roll_call: RollCall::default(),
             telling: rejoin::Telling::default(),
             lookout: rejoin::Lookout::new(&replica, &mut net),
+            joining: lives::Joining::default(),
+            lodgings: lives::Lodgings::default(),
+            showing: lives::Showing::default(),
             follows_break,
             checkpoints: Checkpoints::default(),
             rostering: roster::Rostering::default(),
@@ -221,12 +237,19 @@ impl Validator {
         replica.forget_old();
         let policy = self.checkpoints.fetch_policy(replica);
         follower.tick(replica, net, &policy);
-        if self.lookout.tick(replica, net) {
+        if replica.safety().has_lineups() {
+            self.rejoin.poll_clocks(replica, net);
+            self.lodgings
+                .tick(replica, self.checkpoints.awaited_lineup());
+            self.showing.tick(replica, net);
+            self.joining.tick(replica, net, follower);
+        } else if self.lookout.tick(replica, net) {
             return self.rejoin.drop_questions_if_stopped(replica, net);
+        } else {
+            self.telling.tick(replica, net);
+            self.rejoin.tick(replica, net, follower);
+            self.roll_call.tick(replica, net);
         }
-        self.telling.tick(replica, net);
-        self.rejoin.tick(replica, net, follower);
-        self.roll_call.tick(replica, net);
         self.rostering.tick(replica, net);
 
         if replica.is_voting() {
@@ -247,7 +270,7 @@ impl Validator {
             self.checkpoints.tick(replica, net, follower);
         }
 
-        let is_rejoin_stalled = self.rejoin.is_stalled(replica);
+        let is_rejoin_stalled = self.rejoin.is_stalled(replica) || self.joining.is_stalled(replica);
         self.checkpoints
             .tick_download(replica, net, follower, &self.room, is_rejoin_stalled);
         replica.log_new_equivocations();
@@ -330,7 +353,11 @@ impl Validator {
                 self.rejoin.on_refusal(replica, net, peer, id, reason);
                 checkpoints.on_blob(replica, net, follower, peer, id, None)
             }
-            // A validator asks for nothing else.
+            // A validator asks for nothing else before version 2.
+            _ if !replica.safety().has_lineups() => {}
+            Reply::Claims(shown) => self.showing.on_claims(replica, peer, &shown),
+            Reply::Survey(survey) => self.joining.on_survey(replica, net, peer, id, &survey),
+            Reply::LifeReport(report) => self.joining.on_report(replica, peer, id, report),
             _ => {}
         }
     }
@@ -361,7 +388,10 @@ impl Validator {
 impl Validator {
     /// Goes on where the validator before left off, after an [`Effect::Reload`] that says so. The disk has been in this process's
     /// hands meanwhile. So unless it was damaged, a voter votes at once, and a doubter keeps its fence. After a break, neither does.
-    pub fn resume(&mut self, handover: Handover) {
+    pub fn resume(&mut self, Handover(handover, patience): Handover) {
+        if self.replica.safety().has_lineups() {
+            self.joining.resume(&mut self.replica, patience);
+        }
         if self.follows_break {
             return;
         }
@@ -389,7 +419,10 @@ impl Validator {
 
     /// What [`Self::resume`] needs of the validator before.
     pub fn handover(&self) -> Handover {
-        Handover::of(&self.replica, &self.rejoin)
+        Handover(
+            rejoin::Handover::of(&self.replica, &self.rejoin),
+            self.joining.handover(&self.replica),
+        )
     }
 
     /// Why it would turn down any batch just now. A driver may say so itself, and not check the signatures.
@@ -424,7 +457,7 @@ impl Validator {
 
     /// It turns down batches that were issued at this time of day or before. A driver may say that itself too.
     pub fn fence(&self) -> lantern_protocol::Millis {
-        self.replica.safety().fence().0
+        self.replica.safety().fence_in_force().0
     }
 
     /// About how much memory its reads hold for the locks that they wait for.

@@ -88,7 +88,7 @@ struct Poll {
 
 /// What a validator knows and its disk does not, for the one that takes its place when a checkpoint is loaded.
 #[derive(Clone, Debug)]
-pub struct Handover {
+pub(super) struct Handover {
     /// Without them, a fast clock would go unchecked for a moment.
     peer_clocks: PeerClocks,
     was_voting: bool,
@@ -97,7 +97,7 @@ pub struct Handover {
 }
 
 impl Handover {
-    pub(super) fn of(replica: &Replica, rejoin: &Rejoin) -> Self {
+    pub fn of(replica: &Replica, rejoin: &Rejoin) -> Self {
         Self {
             peer_clocks: replica.peer_clocks().clone(),
             was_voting: replica.is_voting(),
@@ -364,7 +364,7 @@ impl Rejoin {
             && replica.safety().fence_to_request() > Some(latest)
     }
 
-    fn poll_clocks(&mut self, replica: &Replica, net: &mut Net) {
+    pub fn poll_clocks(&mut self, replica: &Replica, net: &mut Net) {
         let now = replica.now().steady;
         let is_urgent = !replica.is_voting()
             || !replica.is_clock_limited()

@@ -1,11 +1,18 @@
 //! Who may ask a validator what, and which component answers.
 
 use crate::{
-    Event, Job, Source, Standing, Validator, caller::Return, jobs::Lookup, net::Relayed,
-    reads::Wanted, rejoin::ReportRequest, replica::Finding, serve,
+    Event, Job, Source, Standing, Validator,
+    caller::Return,
+    jobs::Lookup,
+    lives,
+    net::Relayed,
+    reads::{Reads, Wanted},
+    rejoin::ReportRequest,
+    replica::{Finding, Replica},
+    serve,
 };
 use lantern_protocol::{
-    Occasion, Read, Slot, ValidatorId,
+    Lineup, Occasion, Question, Read, Slot, ValidatorId,
     wire::{ASK_SPELL, ASK_TENURES, Phase, Purpose, Reply, Request, RequestError},
 };
 use lantern_safety::{Fence, WallTime};
@@ -14,10 +21,14 @@ impl Validator {
     /// `peer` is the validator that asks, on its own link or in a relayed message, if one does.
     pub(crate) fn on_request(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
         let peer = peer.filter(|peer| *peer != self.replica.me());
+        let lineup = lives::lineup_of(&request).filter(|_| self.replica.safety().has_lineups());
         let served = self
             .admit(&request, peer)
             .and_then(|()| self.route(to, peer, request));
         if let Err(rejection) = served {
+            if let Some(lineup) = lineup.filter(|_| rejection == RequestError::Fenced) {
+                lives::show_claims(&self.replica, &mut self.net, &self.lodgings, to, &lineup);
+            }
             self.net
                 .reply_at_once(&self.replica, to, Reply::Rejected(rejection));
         }
@@ -29,6 +40,7 @@ impl Validator {
         safety.is_calling_roll()
             && match request {
                 Request::Report { fence, .. } => !fence,
+                Request::Lodge(claims) => claims.0.is_empty(),
                 // A request that is relayed is judged once it has been opened.
                 Request::OfferToRelay(_) | Request::Relayed(_) => true,
                 _ => false,
@@ -43,8 +55,15 @@ impl Validator {
             return Err(RequestError::Forbidden);
         }
 
-        // It has no floors to judge a lineup by.
-        if request.names_a_lineup() {
+        // Each version takes only its own requests. No fence could close a lineup, and no floor stands for a fence.
+        let is_of_other_version = match self.replica.safety().has_lineups() {
+            true => {
+                request.is_for_joining()
+                    || matches!(request, R::Tenure(_) | R::Blob(ASK_SPELL | ASK_TENURES))
+            }
+            false => request.names_a_lineup() || is_about_lives(request),
+        };
+        if is_of_other_version {
             return Err(RequestError::NotReady);
         }
 
@@ -57,7 +76,9 @@ impl Validator {
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
             (Purpose::Sync, _) | (_, R::Report { fence: false, .. }) => phase != Phase::Recovering,
             // `Safety` says who may give these.
-            (_, R::Report { .. } | R::ReportInDoubt { .. }) => true,
+            (_, R::Report { .. } | R::ReportInDoubt { .. } | R::Lodge(_) | R::LifeReport(..)) => {
+                true
+            }
             (Purpose::Payment | Purpose::Read | Purpose::Peer, _) => phase == Phase::Voting,
         };
         if is_ready {
@@ -118,19 +139,24 @@ impl Validator {
                 net.reply(replica, to, Reply::Delivered(delivery));
             }
             // The driver lets its share leave if this is answered `Settled`. So a share is fenced as a vote is.
-            Request::Shorten(_, Occasion::Lineup(_)) => return Err(RequestError::NotReady),
-            Request::Shorten(receipt, Occasion::Dated(dated)) => {
-                (replica.safety()).check_may_vote(replica.now().wall, WallTime(dated))?;
+            Request::Shorten(receipt, occasion) => {
+                let (dated, lineup) = match occasion {
+                    Occasion::Dated(dated) => (WallTime(dated), Lineup::ZERO),
+                    Occasion::Lineup(lineup) => (replica.now().wall, lineup),
+                };
+                (replica.safety()).check_may_vote(replica.now().wall, dated, &lineup)?;
                 self.route(to, peer, Request::Deliver((*receipt).into()))?;
             }
 
             // Quorum reads.
             Request::Read(read) => {
+                check_read(replica, &self.reads, to, &read)?;
                 let round = net.await_round(replica);
                 self.reads
                     .on_read(now, to, read, Wanted::ReadBarrier, round)?;
             }
             Request::LaneRead(read) => {
+                check_read(replica, &self.reads, to, &read)?;
                 let round = net.await_round(replica);
                 self.reads.on_lane_read(now, to, read, round)?;
             }
@@ -142,6 +168,7 @@ impl Validator {
                     queries: vec![query],
                     lineup,
                 };
+                check_read(replica, &self.reads, to, &read)?;
                 let round = net.await_round(replica);
                 self.reads
                     .on_read(now, to, read, Wanted::List(after), round)?;
@@ -167,7 +194,10 @@ impl Validator {
             Request::Export(from) => serve::on_scan(replica, net, to, from, Lookup::Export),
             Request::Follow { from, checkpoint } => {
                 if let Some(peer) = peer {
-                    self.rejoin.on_followed(replica, net, peer, from);
+                    match replica.safety().has_lineups() {
+                        true => self.joining.on_followed(replica, peer, from),
+                        false => self.rejoin.on_followed(replica, net, peer, from),
+                    }
                 }
                 self.pusher.on_follow(replica, net, to, from, checkpoint)
             }
@@ -245,7 +275,26 @@ impl Validator {
                 self.checkpoints.on_endorsement(replica, net, endorsement)
             }
 
+            // Lives.
+            Request::Claims(lineup, ours) => {
+                let ours = ours.filter(|claim| claim.signer == replica.me());
+                ours.iter().for_each(|claim| replica.raise_floor(claim));
+                lives::show_claims(replica, net, &self.lodgings, to, &lineup);
+            }
+            Request::Lodge(claims) => {
+                let asker = peer.ok_or(RequestError::Forbidden)?;
+                (self.lodgings).on_lodge(replica, net, &self.follower, (to, asker), claims)?;
+            }
+            Request::LifeReport(life, after) => {
+                let asker = peer.ok_or(RequestError::Forbidden)?;
+                (self.lodgings).on_report_request(replica, net, (to, asker), life, after)?;
+            }
+
             // Rosters.
+            Request::WantBallot(ballot, lineup) => {
+                let asker = peer.ok_or(RequestError::Forbidden)?;
+                (self.rostering).on_wanted(replica, net, asker, ballot, &lineup)?;
+            }
             Request::Rosters(rank) => self.rostering.on_request(replica, net, to, peer, rank)?,
             Request::Ballot(ballot) => self.rostering.on_ballot(replica, ballot),
 
@@ -288,5 +337,26 @@ impl Validator {
         let awaited_cut = self.checkpoints.awaited_cut();
         let (replica, net) = (&mut self.replica, &mut self.net);
         (self.reporter).on_request(replica, net, &self.follower, request, awaited_cut)
+    }
+}
+
+fn is_about_lives(request: &Request) -> bool {
+    use Request as R;
+    matches!(
+        request,
+        R::Claims(..) | R::Lodge(_) | R::LifeReport(..) | R::WantBallot(..)
+    )
+}
+
+/// A read's lineup is checked only as it first arrives, so that a floor that rises does not void a slow one.
+fn check_read<Q: Question>(
+    replica: &Replica,
+    reads: &Reads,
+    to: Return,
+    read: &Read<Q>,
+) -> Result<(), RequestError> {
+    match replica.safety().check_lineup(&read.lineup) {
+        Err(_) if reads.has(to, read.id()) => Ok(()),
+        checked => checked,
     }
 }

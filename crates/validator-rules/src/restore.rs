@@ -83,6 +83,9 @@ pub struct Restore {
     is_jump_unlisted: bool,
     /// If it doubts its disk: whether its operator trusts that.
     doubt: Option<bool>,
+    /// Under lineups: whether its files show that they are copies, and whether its operator says that the disk has not gone back.
+    pub(super) is_copy: bool,
+    has_word: bool,
     /// Whether it restarts on the word of `lantern trust`, with the time and the uptime at that.
     vouched_at: Option<(WallTime, Millis)>,
     /// The machine's uptime when the driver's steady clock read zero.
@@ -133,6 +136,8 @@ impl Restore {
             jump: None,
             is_jump_unlisted: false,
             doubt: None,
+            is_copy: false,
+            has_word: false,
             vouched_at: None,
             steady_from: 0,
             follows_break: false,
@@ -145,6 +150,11 @@ impl Restore {
             hasher,
             snapshot,
         }
+    }
+
+    /// See [`Replay::allow_lineups`]. This comes before [`Self::consult`].
+    pub fn allow_lineups(&mut self) {
+        self.replay.allow_lineups();
     }
 
     /// Loads and replays all of `disk`, on one thread. `end` is the index after its last record.
@@ -369,6 +379,9 @@ impl Restore {
     /// [`Self::finish`], or else know that the clock has passed every reading that the last process took.
     pub fn consult(&mut self, testimony: Testimony, trusts_disk: bool) -> (Witness, Start) {
         let (witness, start) = Witness::judge(&mut self.replay, testimony);
+        let end = self.replay.position().index;
+        self.has_word =
+            trusts_disk || matches!(testimony, Testimony::Vouched(index, _) if index == end);
         self.doubt = (start == Start::Doubt).then_some(trusts_disk);
         self.vouched_at = match (start, testimony) {
             (Start::Restart, Testimony::Vouched(_, (time, uptime))) => {
@@ -401,6 +414,9 @@ impl Restore {
             None => safety.end_claims_doubt(),
         }
 
+        if safety.has_lineups() {
+            safety.judge_life(self.is_copy, self.has_word);
+        }
         if let Some((time, uptime)) = self.vouched_at {
             let age = (self.steady_from + now.steady.0).saturating_sub(uptime);
             safety.note_vouched(time, lantern_safety::Duration(age));

@@ -3,6 +3,8 @@
 //! Ballots go to every peer. Proofs are pulled: a validator tells its peers its rank when that rises, and once in each turn,
 //! and whichever of two is behind gets what it lacks. A network that has never had a draft sends nothing.
 
+mod tallies;
+
 use crate::{
     caller::{Return, Source},
     interface::Audience,
@@ -10,7 +12,8 @@ use crate::{
     replica::Replica,
 };
 use lantern_protocol::{
-    Ballot, Protocol, ProvedRoster, Rank, Roster, Signed, SignedTransfer, Step, ValidatorId,
+    Ballot, Lineup, Protocol, ProvedRoster, Rank, Roster, Signed, SignedTransfer, Step,
+    ValidatorId,
     wire::{Reply, Request, RequestError, RosterPage},
 };
 
@@ -20,6 +23,7 @@ pub(super) struct Rostering {
     approved: Option<Roster>,
     /// The rank that our peers were last told, and in which turn.
     told: Option<(Rank, u64)>,
+    tallies: tallies::Tallies,
 }
 
 impl Rostering {
@@ -36,6 +40,7 @@ impl Rostering {
         if let Some(ballot) = replica.sign_ballot(approved) {
             net.broadcast_pending(replica, ballot.map(Request::Ballot));
         }
+        self.tallies.tick(replica, net);
 
         let rank = replica.safety().rosters().rank();
         let turn = turn(replica);
@@ -44,7 +49,22 @@ impl Rostering {
         }
     }
 
-    pub fn on_ballot(&self, replica: &mut Replica, ballot: Signed<Ballot>) {
+    /// `peer` makes its own tally, under `lineup`.
+    pub fn on_wanted(
+        &self,
+        replica: &Replica,
+        net: &mut Net,
+        peer: ValidatorId,
+        ballot: Ballot,
+        lineup: &Lineup,
+    ) -> Result<(), RequestError> {
+        let signed = replica.safety().sign_ballot_under(ballot, lineup)?;
+        net.tell_pending(replica, Audience::One(peer), signed.map(Request::Ballot));
+        Ok(())
+    }
+
+    pub fn on_ballot(&mut self, replica: &mut Replica, ballot: Signed<Ballot>) {
+        self.tallies.on_ballot(ballot.signer, ballot.statement);
         replica.count_ballot(ballot, self.approved.as_ref());
     }
 

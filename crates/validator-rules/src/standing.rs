@@ -57,7 +57,7 @@ impl Standing {
             Self::In(Phase::Joining)
         } else if replica.is_clock_slow() {
             Self::SlowClock
-        } else if safety.fence() >= replica.now().wall + skew {
+        } else if safety.fence_in_force() >= replica.now().wall + skew {
             Self::Fenced
         } else if replica.rejects_batches().is_some() {
             Self::In(Phase::Full)

@@ -81,6 +81,10 @@ impl Witness {
         let end = replay.position();
         let (mut start, latest) = match testimony {
             Testimony::Seen { synced, written } if end < synced => (Start::Rollback, written),
+            // Two copies of a store could each be given the word, and must not share a life.
+            Testimony::Vouched(index, _) if end.index == index && replay.has_lineups() => {
+                (Start::Doubt, end)
+            }
             Testimony::Word(index) | Testimony::Vouched(index, _) if end.index == index => {
                 (Start::Restart, end)
             }

@@ -45,6 +45,9 @@ pub struct Args {
     /// Found the network without lanes, and have operators quarrel over the rosters that switch them on.
     #[arg(long)]
     rosters: bool,
+    /// Found the network in version 2, which has lineups in place of fences and tenures.
+    #[arg(long)]
+    lineups: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -65,6 +68,7 @@ pub fn run(
         lanes,
         listed,
         rosters,
+        lineups,
         narrate,
     }: Args,
     json: bool,
@@ -85,6 +89,7 @@ pub fn run(
             lanes,
             listed,
             rosters,
+            lineups,
             narrate,
         },
     );

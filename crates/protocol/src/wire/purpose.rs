@@ -23,6 +23,7 @@ impl Request {
     pub fn version(&self) -> u8 {
         match self {
             _ if self.names_a_lineup() => 6,
+            Self::Claims(..) | Self::Lodge(_) | Self::LifeReport(..) | Self::WantBallot(..) => 6,
             _ => super::VERSIONS.writes,
         }
     }
@@ -96,9 +97,13 @@ impl Request {
             | Self::WantCheckpoint(_)
             | Self::Ballot(_)
             | Self::Tenure(_)
+            | Self::Lodge(_)
+            | Self::LifeReport(..)
+            | Self::WantBallot(..)
             | Self::Propose(_)
             | Self::Endorse(_) => Purpose::Peer,
             Self::Status
+            | Self::Claims(..)
             | Self::Coverage
             | Self::ShortKey
             | Self::Shorten(..)

@@ -107,6 +107,14 @@ impl Forger {
         vec![self.batch_entry(), self.receipt().into()]
     }
 
+    fn claim(&mut self, seat: ValidatorId) -> Signed<Life> {
+        self.statement(seat, Life::new(0, 7).unwrap())
+    }
+
+    fn claims(&mut self) -> Claims {
+        Claims(vec![self.claim(0), self.claim(2)])
+    }
+
     fn barrier(&mut self, signer: ValidatorId) -> Signed<ReadBarrier> {
         self.statement(
             signer,
@@ -210,6 +218,15 @@ const REQUESTS: &[Sample<Request>] = &[
     |_| Request::Coverage,
     |_| Request::ShortKey,
     |_| Request::MayWait(80),
+    |forger| Request::Claims(Lineup::ZERO, Some(forger.claim(1))),
+    |forger| Request::Lodge(forger.claims()),
+    |_| Request::LifeReport(Life::ZERO, None),
+    |_| {
+        Request::WantBallot(
+            BorshDeserialize::deserialize(&mut [0; 64].as_slice()).unwrap(),
+            Lineup::ZERO,
+        )
+    },
     |forger| Request::Shorten(forger.receipt().into(), Occasion::Dated(ISSUED)),
     |_| Request::Compact(vec![0]),
     |forger| Request::Certify(forger.certificate()),
@@ -322,6 +339,41 @@ const REPLIES: &[Sample<Reply>] = &[
     |_| Reply::Coverage(Coverage::default()),
     |_| Reply::ShortKey(crate::short::sharers(&network())[0].key().clone().into()),
     |_| Reply::Share(None),
+    |forger| {
+        Reply::Claims(ShownClaims {
+            claims: forger.claims(),
+            wants_own: false,
+        })
+    },
+    |forger| {
+        Reply::Survey(Box::new(Survey {
+            stage: LifeStage::Voting,
+            claim: Some(forger.claim(0)),
+            position: START,
+            is_lodged: true,
+            your_claim: Some(forger.claim(1)),
+            your_end: None,
+        }))
+    },
+    |forger| {
+        let Equivocation { first, second } = forger.equivocation();
+        Reply::LifeReport(Box::new(LifeReport {
+            life: Life::ZERO,
+            stage: LifeStage::Voting,
+            floors: forger.claims(),
+            turn: 0,
+            roster: Some(forger.roster()),
+            page: Report {
+                position: START,
+                held: vec![ReportedLock {
+                    conflicting: Some(second),
+                    ..first.into()
+                }],
+                more: false,
+                yours: None,
+            },
+        }))
+    },
     |forger| Reply::Vote {
         header: batch().batch.header(),
         vote: forger.vote(0, &[(0, 0), (1, 0)]),
@@ -523,6 +575,9 @@ fn signatures_in_request(request: &Request) -> usize {
         // The rules refuse a compact request. They take what it expands to.
         Request::Coverage | Request::Compact(_) => 0,
         Request::ShortKey | Request::MayWait(_) => 0,
+        Request::Claims(_, claim) => claim.iter().count(),
+        Request::Lodge(claims) => claims.0.len(),
+        Request::LifeReport(..) | Request::WantBallot(..) => 0,
         Request::Shorten(receipt, _) => receipt.certificate.votes.len(),
         Request::Receipt(_)
         | Request::AccountInfo(_)
@@ -553,6 +608,14 @@ fn signatures_in_reply(reply: &Reply) -> usize {
     let in_checkpoint = |checkpoint: &Checkpoint| checkpoint.signatures.len();
     match reply {
         Reply::Coverage(_) => 0,
+        Reply::Claims(shown) => shown.claims.0.len(),
+        Reply::Survey(survey) => survey.claim.iter().chain(&survey.your_claim).count(),
+        Reply::LifeReport(report) => {
+            let roster: usize = report.roster.iter().map(signatures_in_roster).sum();
+            report.floors.0.len()
+                + roster
+                + signatures_in_reply(&Reply::Report(report.page.clone().into()))
+        }
         // The rules verify those that are news: see `traps/tenures.rs` in the simulator.
         Reply::Tenures(_) => 0,
         // A `Combiner` checks these, and `short.rs` spoils them.

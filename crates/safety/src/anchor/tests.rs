@@ -118,7 +118,12 @@ fn of_two_copies_with_rival_locks_only_the_first_is_confirmed() {
 fn of_two_copies_that_sign_different_states_only_the_first_is_confirmed() {
     let mut copies = [Anchored::new(), Anchored::new()];
     for (transfers, Anchored { node, .. }) in (1..).zip(&mut copies) {
-        let attempt = (node.safety).begin_attempt(node.now, node.now.wall, Instant::ZERO);
+        let attempt = (node.safety).begin_attempt(
+            node.now,
+            node.now.wall,
+            &Default::default(),
+            Instant::ZERO,
+        );
         drop(node.safety.sign_state(attempt.unwrap(), state(transfers)));
     }
     let [mut first, mut second] = copies;

@@ -3,7 +3,7 @@ use crate::fixture::*;
 /// Begins an attempt that would like to undo everything.
 fn begin(node: &Node) -> Attempt {
     node.safety
-        .begin_attempt(node.now, node.now.wall, Instant::ZERO)
+        .begin_attempt(node.now, node.now.wall, &Default::default(), Instant::ZERO)
         .unwrap()
 }
 
@@ -18,7 +18,7 @@ fn nothing_is_undone_from_before_joining_or_signing_or_adopting() {
     let joined_at = node.now.steady;
     assert!(
         node.safety
-            .begin_attempt(node.now, node.now.wall, joined_at)
+            .begin_attempt(node.now, node.now.wall, &Default::default(), joined_at)
             .is_err()
     );
 
@@ -49,9 +49,12 @@ fn an_attempt_that_was_overtaken_cannot_be_signed() {
 #[test]
 fn a_cut_behind_the_fence_is_refused() {
     let node = Node::wiped().joined();
-    let attempt = node
-        .safety
-        .begin_attempt(node.now, node.safety.fence(), Instant::ZERO);
+    let attempt = node.safety.begin_attempt(
+        node.now,
+        node.safety.fence(),
+        &Default::default(),
+        Instant::ZERO,
+    );
     assert_eq!(attempt.unwrap_err(), RequestError::Fenced);
 }
 

@@ -66,12 +66,19 @@ impl Question {
 }
 
 /// What came of one page of a peer's report.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Adopted {
+#[derive(Debug, PartialEq, Eq)]
+pub struct Adopted<Q = Question> {
     /// The locks that changed, as they now stand.
     pub changed: Vec<Lock>,
     /// What to ask next, unless this was the last page.
-    pub next_page: Option<Question>,
+    pub next_page: Option<Q>,
+}
+
+impl<Q> Default for Adopted<Q> {
+    fn default() -> Self {
+        let (changed, next_page) = Default::default();
+        Self { changed, next_page }
+    }
 }
 
 /// A report held a lock that no honest validator can hold, so none of it was adopted.
@@ -129,27 +136,12 @@ impl Safety {
             self.fence_to_request(),
             "the report is for our present fence"
         );
-        assert!(
-            cursor.has_reached(report.position),
-            "the locks that the peer has released are settled here"
-        );
 
         let mut adopted = Adopted::default();
-        if question.fence.is_some() {
-            // A Byzantine peer could fill our memory with transfers that an accomplice has signed. But we hold all that
-            // the peer had settled, so an honest peer's locks lie within the depth of an account that we know. Any other
-            // report is refused whole. To drop only the locks that look too deep would turn a mistake about depth into a
-            // double spend, where this turns it into a stall.
-            let accounts = report
-                .held
-                .chunk_by(|a, b| a.slot().lane() == b.slot().lane());
-            if !accounts.clone().all(|locks| self.is_within_depth(locks)) {
-                return Err(ImpossibleLock);
-            }
-
-            for locks in accounts {
-                adopted.changed.extend(self.adopt_locks(locks));
-            }
+        if question.fence.is_none() {
+            assert!(cursor.has_reached(report.position), "it has caught up");
+        } else {
+            adopted.changed = self.adopt_page(report, cursor)?;
             if let Some(last) = report.held.last().filter(|_| report.more) {
                 let after = Some(last.slot());
                 adopted.next_page = Some(Question { after, ..question });
@@ -166,6 +158,30 @@ impl Safety {
             }
         }
         Ok(adopted)
+    }
+
+    /// Takes on the locks in one page, and returns those that changed. We hold all of its sender's feed before `cursor`.
+    pub(crate) fn adopt_page(
+        &mut self,
+        report: &Report,
+        cursor: Position,
+    ) -> Result<Vec<Lock>, ImpossibleLock> {
+        assert!(
+            cursor.has_reached(report.position),
+            "the locks that the peer has released are settled here"
+        );
+
+        // A Byzantine peer could fill our memory with transfers that an accomplice has signed. But we hold all that
+        // the peer had settled, so an honest peer's locks lie within the depth of an account that we know. Any other
+        // report is refused whole. To drop only the locks that look too deep would turn a mistake about depth into a
+        // double spend, where this turns it into a stall.
+        let accounts = report
+            .held
+            .chunk_by(|a, b| a.slot().lane() == b.slot().lane());
+        if !accounts.clone().all(|locks| self.is_within_depth(locks)) {
+            return Err(ImpossibleLock);
+        }
+        Ok(accounts.flat_map(|locks| self.adopt_locks(locks)).collect())
     }
 
     /// Whether an honest validator could hold `locks`, which are one account's, in order.

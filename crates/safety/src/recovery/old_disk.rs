@@ -27,7 +27,7 @@ impl Safety {
     }
 
     /// Whether [`Self::sign_end`] can have signed `position` on this log: before this start, or since joining.
-    fn may_have_signed(&self, position: Position) -> bool {
+    pub(crate) fn may_have_signed(&self, position: Position) -> bool {
         let is_since = |joined_at| {
             self.position_at(joined_at) < position && position <= self.synced_position()
         };

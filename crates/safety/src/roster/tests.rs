@@ -149,7 +149,9 @@ fn it_does_not_open_a_version_that_it_cannot_run_and_stops_voting_once_others_ha
     assert_eq!(node.refusal(&[alice(0, 1)]), None);
 
     (node.safety).learn_roster(proof(&later, node.turn(), Step::Open));
-    let refusal = node.safety.check_may_vote(node.now.wall, node.now.wall);
+    let refusal = node
+        .safety
+        .check_may_vote(node.now.wall, node.now.wall, &Default::default());
     assert_eq!(refusal, Err(RequestError::Invalid(Invalid::Version)));
 }
 

@@ -344,6 +344,21 @@ impl Cluster {
         }
     }
 
+    /// Tells of each running validator's stage, life and floors, on a network that has lineups.
+    pub fn narrate_lives(&self) {
+        for (party, state) in self.party_states.iter().enumerate() {
+            let machine = state.host.as_ref().and_then(|host| host.machine.as_ref());
+            let safety = machine.map(|machine| machine.validator().safety());
+            if let Some(safety) = safety.filter(|safety| safety.has_lineups()) {
+                let floors = Vec::from_iter(self.validators().map(|it| safety.floor(it).number()));
+                let (stage, life) = (safety.life_stage(), safety.life().map(|it| it.number()));
+                self.narrate(format_args!(
+                    "validator {party}: {stage:?} in life {life:x?}, with floors {floors:x?}"
+                ));
+            }
+        }
+    }
+
     pub(crate) fn reach(&mut self, path: &'static str) {
         *self.paths.entry(path).or_default() += 1;
     }

@@ -4,8 +4,8 @@
 
 use super::{Cluster, Party};
 use lantern_protocol::{
-    Ballot, BallotSignature, Descriptor, Digest, LineupId, Protocol, ProvedRoster, Roster, Rosters,
-    Signed, Step, ValidatorId, Verify as _,
+    Ballot, BallotSignature, Descriptor, Digest, Protocol, ProvedRoster, Roster, Rosters, Signed,
+    Step, ValidatorId, Verify as _,
     wire::{Reply, ReplyFrame, Request, RosterPage},
 };
 use lantern_validator_rules::{Connection, Input};
@@ -41,7 +41,7 @@ impl Cluster {
         Roster {
             number: rosters.number() + 1,
             previous: rosters.id(),
-            protocol: Protocol::NEWEST,
+            protocol: Protocol::NEWEST.max(rosters.protocol()),
             descriptors: vec![moved.expect("the key is a validator's")],
         }
     }
@@ -80,7 +80,11 @@ impl Cluster {
     pub fn sign_blindly(&mut self, liar: ValidatorId, to: ValidatorId, draft: &Roster) {
         let turn = self.time(to).wall / self.founding.network.parameters().checkpoint_turn_ms;
         for step in [Step::Back, Step::Commit, Step::Open] {
-            let ballot = self.sign_ballot(liar, draft.ballot(turn, step));
+            let mut ballot = draft.ballot(turn, step);
+            if step != Step::Open {
+                ballot.lineup = self.lineup().id();
+            }
+            let ballot = self.sign_ballot(liar, ballot);
             self.tell(liar, [to], Request::Ballot(ballot));
         }
     }
@@ -111,7 +115,7 @@ impl Cluster {
             turn: ballot.turn,
             step: ballot.step,
             signatures: self.signers_with_liars(&ballot).map(sign).collect(),
-            lineup: LineupId::ZERO,
+            lineup: ballot.lineup,
         };
         let reply = Reply::Rosters(Box::new(RosterPage {
             rank: proved.rank(),
@@ -134,7 +138,7 @@ impl Cluster {
         let number = self.polling.drafts[&ballot.roster].number;
         let is_rival = |(other, signers): (&Ballot, &BTreeSet<_>)| {
             (other.turn, other.step) == (ballot.turn, ballot.step)
-                && *other != ballot
+                && other.roster != ballot.roster
                 && self.polling.drafts[&other.roster].number == number
                 && signers.contains(&signer)
         };

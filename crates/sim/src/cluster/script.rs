@@ -6,8 +6,8 @@
 use super::{Cluster, Party};
 use lantern_protocol::{
     Account, Balance, Certificate, Entry, InclusionBuilder, LaneBalance, LaneProof, LaneQuery,
-    LaneWitness, Millis, Nonce, Query, Read, ReadProof, Receipt, SignedBatch, SignedTransfer,
-    ValidatorId, Vote, Witness,
+    LaneWitness, Life, Lineup, Millis, Nonce, Query, Read, ReadProof, Receipt, SignedBatch,
+    SignedTransfer, ValidatorId, Vote, Witness,
     wire::{Delivery, Reply, Request, RequestError, RequestFrame, VoteRefusal},
 };
 use std::collections::BTreeMap;
@@ -27,9 +27,28 @@ impl Cluster {
         Request::OfferToRelay(self.validators().collect())
     }
 
+    /// The lineup that names the highest life in which each seat now runs, or that any validator has as a floor.
+    pub fn lineup(&self) -> Lineup {
+        let mut lives = Vec::from_iter(self.validators().map(|_| Life::ZERO));
+        for host in self.party_states.iter().filter_map(|it| it.host.as_ref()) {
+            if let Some(safety) = host.machine.as_ref().map(|it| it.validator().safety()) {
+                for claim in safety.floors().0.iter().chain(safety.claim()) {
+                    let life = &mut lives[usize::from(claim.signer)];
+                    *life = claim.statement.max(*life);
+                }
+            }
+        }
+        Lineup::new(0, lives)
+    }
+
     /// A batch of `transfers`, issued now.
     pub fn batch(&self, transfers: &[SignedTransfer]) -> SignedBatch {
-        SignedBatch::new(self.time(self.client()).wall, transfers.to_vec())
+        self.batch_under(self.lineup(), transfers)
+    }
+
+    /// The same, under the caller's `lineup`.
+    pub fn batch_under(&self, lineup: Lineup, transfers: &[SignedTransfer]) -> SignedBatch {
+        SignedBatch::under(lineup, self.time(self.client()).wall, transfers.to_vec())
             .expect("the transfers form runs")
     }
 
@@ -48,8 +67,10 @@ impl Cluster {
     /// Sends a request, and waits for its reply.
     pub fn ask(&mut self, validator: ValidatorId, request: Request) -> Option<Reply> {
         let id = self.tell(self.client(), [validator], request);
-        self.await_reply(id, self.now + TIMEOUT)
-            .map(|(_, reply)| reply)
+        let end = self.now + TIMEOUT;
+        // The claims that come ahead of a refusal are not the reply.
+        let mut replies = std::iter::from_fn(|| self.await_reply(id, end)).map(|(_, reply)| reply);
+        replies.find(|reply| !matches!(reply, Reply::Claims(_)))
     }
 
     /// The next reply to the client's request with this `id`, and who sent it, if one comes by `end`.
@@ -168,7 +189,10 @@ impl Cluster {
             nonce,
             account: self.founding.address(wallet),
         };
-        let request = Request::Read(Read::new(vec![query]));
+        let request = Request::Read(Read {
+            queries: vec![query],
+            lineup: self.lineup(),
+        });
         let witnesses = self.gather(request, validators, |signer, reply| match reply {
             Reply::ReadResult(counters, result) => Some(Witness {
                 signer,
@@ -199,7 +223,10 @@ impl Cluster {
             account: self.founding.address(wallet),
             lane,
         };
-        let request = Request::LaneRead(Read::new(vec![query]));
+        let request = Request::LaneRead(Read {
+            queries: vec![query],
+            lineup: self.lineup(),
+        });
         let witnesses = self.gather(request, validators, |signer, reply| match reply {
             Reply::LaneResult(counters, result) => Some(LaneWitness {
                 signer,

@@ -119,7 +119,12 @@ impl Cluster {
     }
 
     pub(super) fn answer(&mut self, from: Party, connection: Connection, answer: &ReplyFrame) {
-        if let Reply::Report(report) = &answer.reply {
+        let page = match &answer.reply {
+            Reply::Report(report) => Some(&**report),
+            Reply::LifeReport(report) => Some(&report.page),
+            _ => None,
+        };
+        if let Some(report) = page {
             self.wires.reported_locks += report
                 .held
                 .iter()

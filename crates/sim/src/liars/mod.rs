@@ -8,6 +8,7 @@ mod checkpoints;
 mod feeds;
 mod fickle;
 mod forges;
+mod lives;
 mod reads;
 mod recovery;
 mod refuses;
@@ -201,6 +202,10 @@ impl Mouth {
             &self.identity.key,
             statement,
         )
+    }
+
+    fn has_lineups(&self) -> bool {
+        self.identity.network.genesis().protocol() >= lantern_protocol::Protocol::LINEUPS
     }
 
     /// A number near `truth`, or at an extreme.

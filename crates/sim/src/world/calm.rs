@@ -76,6 +76,7 @@ impl Calm {
         let next = match (self.unfinished(scene, wallets, readers, plots), self.stage) {
             (Some(_), _) if scene.now() < self.since + timeout => return,
             (Some(what), stage) => {
+                scene.cluster.narrate_lives();
                 scene.violate(format!(
                     "{what} did not end within {timeout} ms of calm ({stage:?})"
                 ));
@@ -223,8 +224,9 @@ fn vouch_if_stuck(scene: &mut Scene, is_truce: bool) {
     let recovering = recovering(scene);
     let faults = scene.cluster.founding.network.faults();
     let doubting = doubting(scene);
+    let has_lineups = scene.cluster.founding.has_lineups();
     let forgetful_faulty =
-        (scene.plan.faulty.values()).filter(|role| !matches!(role, Role::Liar(_)));
+        (scene.plan.faulty.values()).filter(|role| role.may_need_peers(has_lineups));
     let unhelpful = recovering + forgetful_faulty.count();
 
     // Doubters count each other only if everyone answers.

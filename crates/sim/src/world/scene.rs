@@ -42,6 +42,9 @@ impl Scene {
         if options.rosters {
             founding = founding.without_thaws();
         }
+        if options.lineups {
+            founding = founding.with_lineups();
+        }
         let setup = Setup {
             genesis: encode(founding.network.genesis()),
             liars: plan.faulty.keys().copied().collect(),

@@ -32,7 +32,7 @@ use backfill::Backfill;
 use choice::Tries;
 use download::Download;
 use lantern_protocol::{
-    Checkpoint, CheckpointRequest, Cut, Header, Signed, State, StateClaim, ValidatorId,
+    Checkpoint, CheckpointRequest, Cut, Header, Lineup, Signed, State, StateClaim, ValidatorId,
     wire::Request,
 };
 use lantern_safety::{Attempt, Instant, Pending, SHARDS, WallTime};
@@ -99,6 +99,11 @@ impl Checkpoints {
     /// The time of the cut that we have taken up, and not yet begun on.
     pub fn awaited_cut(&self) -> Option<WallTime> {
         Some(WallTime(self.schedule.awaited.as_ref()?.cut.time))
+    }
+
+    /// Its lineup.
+    pub fn awaited_lineup(&self) -> Option<&Lineup> {
+        Some(&self.schedule.awaited.as_ref()?.cut.lineup)
     }
 }
 
@@ -217,11 +222,12 @@ impl Checkpoints {
     ) {
         let AwaitedCut { cut, arrived, .. } = awaited;
 
-        // The cut's time is checked again here, since we may have raised our fence for a peer meanwhile.
+        // The cut is checked again here, since we may have raised a fence or a floor for a peer meanwhile.
         let wanted = arrived - Timing::of(replica).margin;
-        let Ok(attempt) = replica
-            .safety()
-            .begin_attempt(replica.now(), WallTime(cut.time), wanted)
+        let Ok(attempt) =
+            replica
+                .safety()
+                .begin_attempt(replica.now(), WallTime(cut.time), &cut.lineup, wanted)
         else {
             return;
         };

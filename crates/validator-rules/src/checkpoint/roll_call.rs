@@ -53,7 +53,11 @@ impl RollCall {
         }
 
         if let Some(transfer) = replica.lately_collected()
-            && let Ok(signed) = SignedBatch::new(replica.now().wall.0, vec![transfer])
+            && let Ok(signed) = SignedBatch::under(
+                replica.lineup().clone(),
+                replica.now().wall.0,
+                vec![transfer],
+            )
         {
             self.asked = Some((signed.batch.header(), now));
             self.voters.clear();

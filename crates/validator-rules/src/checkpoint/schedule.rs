@@ -11,7 +11,7 @@
 use crate::{
     event::Event, follow::Follower, net::Net, replica::Replica, tuning::checkpoint::MAX_LISTED,
 };
-use lantern_protocol::{Cut, Lane, Lineup, Network, ValidatorId, wire::Request};
+use lantern_protocol::{Cut, Lane, Network, ValidatorId, wire::Request};
 use lantern_safety::{Duration, Instant, WallTime};
 use std::cmp::Reverse;
 
@@ -138,7 +138,10 @@ impl CutSchedule {
         let timing = Timing::of(replica);
         let time = WallTime(cut.time);
 
-        let is_timely = replica.safety().check_may_vote(now.wall, time).is_ok()
+        let is_timely = replica
+            .safety()
+            .check_may_vote(now.wall, time, &cut.lineup)
+            .is_ok()
             && (signer == replica.me() || !is_stale(replica, time));
         if !is_timely || !readiness.is_worth_the_work {
             return;
@@ -287,6 +290,6 @@ fn our_cut(replica: &Replica) -> Option<Cut> {
         position: safety.position(),
         entries: entries.into_iter().collect(),
         parked,
-        lineup: Lineup::ZERO,
+        lineup: replica.lineup().clone(),
     })
 }

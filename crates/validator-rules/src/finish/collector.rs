@@ -120,7 +120,10 @@ impl Collector {
             }
         }
 
-        let Ok(new) = SignedBatch::new(signed.batch.header().issued, new) else {
+        // No vote comes of this, so our own lineup will do, and the holder need not know of our latest floors.
+        let Ok(new) =
+            SignedBatch::under(replica.lineup().clone(), signed.batch.header().issued, new)
+        else {
             return;
         };
         let Ok(equivocations) = replica.lock_without_voting(&new, holder) else {

@@ -344,6 +344,8 @@ fn in_batches(replica: &Replica, stuck: Vec<SignedTransfer>, first: usize) -> Ve
             room = MAX_COLLECTED.min(8 * room);
         }
     }
-    let sign = |transfers| SignedBatch::new(replica.now().wall.0, transfers).ok();
+    let sign = |transfers| {
+        SignedBatch::under(replica.lineup().clone(), replica.now().wall.0, transfers).ok()
+    };
     batches.into_iter().filter_map(sign).collect()
 }

@@ -271,7 +271,17 @@ impl Net {
 
     /// Tells every peer something that was signed, once it can be opened.
     pub fn broadcast_pending(&mut self, replica: &Replica, request: Pending<Request>) {
-        self.ask_pending(replica, Audience::All, 0, request, SILENCE);
+        self.tell_pending(replica, Audience::All, request);
+    }
+
+    /// The same, for some `audience`.
+    pub fn tell_pending(
+        &mut self,
+        replica: &Replica,
+        audience: Audience,
+        request: Pending<Request>,
+    ) {
+        self.ask_pending(replica, audience, 0, request, SILENCE);
     }
 
     fn ask_pending(
@@ -395,7 +405,8 @@ impl Net {
 
     /// Has the driver rebuild this validator from its disk, once the log is durable.
     pub fn reload(&mut self, replica: &Replica) {
-        let resumes = replica.is_voting() || replica.safety().is_doubting();
+        let safety = replica.safety();
+        let resumes = replica.is_voting() || safety.is_doubting() || safety.has_lineups();
         self.hold_effect(
             replica,
             replica.safety().wal().hold(Effect::Reload { resumes }),
@@ -406,6 +417,11 @@ impl Net {
     /// Has the driver start it again from its disk. Nothing that is held ever leaves.
     pub fn reload_at_once(&mut self, replica: &Replica) {
         self.queue.push(replica, Effect::Reload { resumes: false });
+    }
+
+    /// The same, but the next one [resumes](crate::Validator::resume).
+    pub fn reload_and_resume_at_once(&mut self, replica: &Replica) {
+        self.queue.push(replica, Effect::Reload { resumes: true });
     }
 
     fn hold_effect(&mut self, replica: &Replica, effect: Pending<Effect>, bytes: usize) {

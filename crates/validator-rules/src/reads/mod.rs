@@ -139,6 +139,11 @@ impl Reads {
         self.answers.on_query(replica, net, to, query)
     }
 
+    /// Whether the read with this `id` is under way for that caller.
+    pub fn has(&self, to: Return, id: Digest) -> bool {
+        (self.readings.iter()).any(|reading| reading.to == to && reading.id == id)
+    }
+
     pub fn on_read(
         &mut self,
         now: Instant,

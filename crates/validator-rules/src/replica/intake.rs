@@ -129,7 +129,8 @@ impl Replica {
         }
 
         let issued = WallTime(signed.batch.header().issued);
-        self.safety.check_may_vote(self.now.wall, issued)?;
+        self.safety
+            .check_may_vote(self.now.wall, issued, &signed.lineup)?;
         let transfers = signed.batch.transfers();
         let ledger = self.safety.ledger();
         let open = (transfers.iter()).position(|one| one.sequence >= ledger.next(&one.lane()));

@@ -24,6 +24,7 @@ mod history;
 mod indexes;
 mod intake;
 mod leftovers;
+mod lives;
 mod locator;
 mod long_runs;
 mod missing;
@@ -62,7 +63,7 @@ use batches::Batches;
 use certified_sets::CertifiedSets;
 use delay::CertificateDelay;
 use intake::{Bringer, Intake};
-use lantern_core::MAX_BATCH_AGE;
+use lantern_core::{LineupMaker, MAX_BATCH_AGE};
 use lantern_protocol::{
     Lane, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId, Vote,
     wire::{Phase, RequestError, VoteRefusal},
@@ -105,6 +106,7 @@ pub(super) struct Replica {
     parked_limit: usize,
 
     safety: Safety,
+    maker: LineupMaker,
     /// The latest position that it signed.
     signed_end: Option<Signed<Position>>,
     indexes: Indexes,
@@ -128,6 +130,7 @@ impl Replica {
             batches: Batches::new(parts.hasher.clone(), parts.scale),
             certified_sets: CertifiedSets::new(parts.hasher.clone(), parts.scale),
             overdue: Overdue::new(parts.hasher.clone()),
+            maker: LineupMaker::new(&parts.network),
             network: parts.network,
             me: parts.me,
             hasher: parts.hasher,
@@ -155,6 +158,7 @@ impl Replica {
             replica.indexes.dropped.bound(&replica.safety, sender);
             replica.make_overdue(sender);
         }
+        replica.name_own_claims();
         replica
     }
 
@@ -379,7 +383,8 @@ impl Replica {
             return Ok(());
         }
         let issued = WallTime(signed.batch.header().issued);
-        self.safety.check_may_vote(self.now.wall, issued)?;
+        self.safety
+            .check_may_vote(self.now.wall, issued, &signed.lineup)?;
         Err(RequestError::Busy)
     }
 

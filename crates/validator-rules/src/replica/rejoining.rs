@@ -4,10 +4,10 @@ use super::Replica;
 use crate::event::Event;
 use lantern_protocol::{
     Position, Signed, Slot, ValidatorId,
-    wire::{Report, RequestError, Spell},
+    wire::{Report, ReportedLock, RequestError, Spell},
 };
 use lantern_safety::{
-    Cursors, DoubtFence, Fence, ImpossibleLock, Moment, Pending, Question, Record, WallTime,
+    Cursors, DoubtFence, Fence, ImpossibleLock, Lock, Moment, Pending, Question, Record, WallTime,
 };
 
 impl Replica {
@@ -39,9 +39,15 @@ impl Replica {
         let adopted = self.safety.adopt_report(question, report, cursor);
         let adopted = adopted.inspect_err(|_| self.count(Event::ReportRefused))?;
 
-        for locks in
-            (adopted.changed).chunk_by(|a, b| a.signed.transfer.lane() == b.signed.transfer.lane())
-        {
+        if self.safety.fence_to_request().is_some() {
+            self.index_adopted(&adopted.changed, &report.held);
+        }
+        Ok(adopted.next_page)
+    }
+
+    /// A page that `held` these locks has been adopted, and `changed` those.
+    pub(super) fn index_adopted(&mut self, changed: &[Lock], held: &[ReportedLock]) {
+        for locks in changed.chunk_by(|a, b| a.signed.transfer.lane() == b.signed.transfer.lane()) {
             for lock in locks {
                 match lock.equivocation() {
                     None => self.count(Event::Adopted),
@@ -55,14 +61,11 @@ impl Replica {
         }
 
         // Even if no lock changed, this peer's feed may have brought the credit that funds what it reported.
-        if self.safety.fence_to_request().is_some() {
-            for held in (report.held).chunk_by(|a, b| a.slot().lane() == b.slot().lane()) {
-                self.indexes
-                    .dropped
-                    .bound(&self.safety, held[0].slot().lane());
-            }
+        for held in held.chunk_by(|a, b| a.slot().lane() == b.slot().lane()) {
+            self.indexes
+                .dropped
+                .bound(&self.safety, held[0].slot().lane());
         }
-        Ok(adopted.next_page)
     }
 
     pub fn try_join(&mut self) {

@@ -1,0 +1,57 @@
+//! The lineup that batches and reads name. It is the zero one until the network has version 2.
+//!
+//! A validator shows each claim some seconds before it raises a floor to it. So a gateway that asks with every poll is refused only
+//! when it has just started, and that refusal brings the claims too.
+
+use super::context::Context;
+use lantern_core::LineupMaker;
+use lantern_protocol::{
+    Lineup, Network, Protocol, ValidatorId,
+    wire::{Request, ShownClaims},
+};
+use std::collections::BTreeSet;
+
+pub struct Lineups {
+    /// Before version 2, validators refuse every other lineup. So a liar's claim must not be believed then.
+    is_open: bool,
+    maker: LineupMaker,
+    /// The validators that have not heard of the life that we name for them. It may be a dead twin's, which a liar has shown us.
+    unaware: BTreeSet<ValidatorId>,
+}
+
+impl Lineups {
+    pub fn new(network: &Network) -> Self {
+        Self {
+            is_open: network.genesis().protocol() >= Protocol::LINEUPS,
+            maker: LineupMaker::new(network),
+            unaware: BTreeSet::new(),
+        }
+    }
+
+    /// The lineup to name now.
+    pub fn current(&self) -> &Lineup {
+        self.maker.lineup()
+    }
+
+    pub fn hear(&mut self, from: ValidatorId, shown: &ShownClaims) {
+        if self.is_open {
+            self.maker.learn(&shown.claims);
+            self.unaware.extend(shown.wants_own.then_some(from));
+        }
+    }
+}
+
+/// Asks every validator for the claims that our lineup lacks.
+pub fn poll(context: &mut Context) {
+    if !context.lineups.is_open {
+        return;
+    }
+    let lineup = context.lineups.current().clone();
+    let unaware = std::mem::take(&mut context.lineups.unaware);
+    let others = context.peers.up().filter(|it| !unaware.contains(it));
+    context.ask(others.collect(), Request::Claims(lineup.clone(), None));
+    for validator in unaware {
+        let theirs = context.lineups.maker.claim(validator).cloned();
+        context.ask(vec![validator], Request::Claims(lineup.clone(), theirs));
+    }
+}

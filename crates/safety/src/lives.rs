@@ -1,0 +1,85 @@
+//! Lives and lineups: a quorum counts only within one lineup (invariant 12, P10). These rules apply once version 2 is open.
+//!
+//! A validator that has forgotten its votes, or runs twice, could vote twice in a slot. So a process that cannot prove its
+//! store whole takes a new *life*, and its peers then refuse the old one. No clock has any part in that.
+//!
+//! 1. A *lineup* names a life for each seat, and whatever is signed names a lineup. A process signs only under one that names its
+//!    own life, and is at or above its *floor* for every seat (`floors.rs`).
+//! 2. A start keeps its life only if its store is whole. Any other signs a *claim* to a higher one (`own.rs`).
+//! 3. It *lodges* that claim with its peers, who raise their floors. Each then *reports* its locks and its floors (`report.rs`).
+//! 4. It takes those on, and is *admitted* once it has enough reports (`admission.rs`).
+//!
+//! # Why that is safe
+//!
+//! Call any quorum, or any admission by `r` voters, an *event*. Two events share `f + 1` seats, and so an honest one. Let a seat
+//! sign event E in one life, and let X admit a higher life of that seat. Then that life inherits what E bound the seat to: a
+//! lock, a turn or a floor. For take the honest seat H that E and X share.
+//!
+//! - H signed both in one life. It signed E first, or its new floor would have voided E. So its report passed E on.
+//! - H reported in a higher life. That life inherited E, and passed it on.
+//! - H signed E in a higher life. That life inherited X's floor, which voids E.
+//!
+//! The last two rest on an earlier admission, so this is an induction. Two certificates share an honest seat, whose higher life
+//! holds the lower one's lock. That covers any number of twins and old disks. A claim that is never admitted only makes peers
+//! refuse more. `admission.rs` has the counts that need fewer voters, and what they assume.
+//!
+//! `crates/model` checks these rules, and `journal/decisions/building-lineups.md` says which are built.
+//!
+//! # What the caller must do
+//!
+//! - [Judge the life](Safety::judge_life) at each start, and [resume](Safety::resume_life) only what this process kept.
+//! - Send a claim only once the log is durable. Give each answer only with the question that it answers.
+//! - Drop every attempt and every read under way, if a claim or a position that it is shown stops it from voting.
+//! - [Check](Safety::check_lineup) a read's lineup as the read arrives.
+
+mod admission;
+mod floors;
+mod own;
+mod report;
+#[cfg(test)]
+mod tests;
+
+pub use admission::{Lodging, NotAdopted, ReportQuestion};
+pub use own::{KeptLife, LifeState, Sign};
+
+use crate::{Record, Safety, WallTime};
+use lantern_protocol::{Digest, Protocol};
+
+#[derive(Debug, Default)]
+pub(crate) struct Lives {
+    floors: floors::Floors,
+    own: own::Own,
+    admission: admission::Admission,
+}
+
+impl Lives {
+    /// The `secret` is random, and new for each start.
+    pub fn new(secret: &[u8]) -> Self {
+        let mut lives = Self::default();
+        lives.own.entropy = Digest::of(&[b"lives", secret]);
+        lives
+    }
+}
+
+impl Safety {
+    /// Whether these rules apply, and not those of fences and tenures.
+    pub fn has_lineups(&self) -> bool {
+        (Protocol::LINEUPS..=self.newest).contains(&self.protocol())
+    }
+
+    /// The fence that life 0 has kept. Any vote from before it may have been forgotten, and no floor stands for that.
+    pub fn fence_in_force(&self) -> WallTime {
+        match self.lives.own.state.admitted {
+            None => self.fence(),
+            Some(_) => WallTime::ZERO,
+        }
+    }
+
+    /// Logs the floors and the life again, before their records are pruned.
+    pub(crate) fn relog_lives(&mut self) {
+        if self.has_lineups() {
+            self.wal.append(Record::Floors(self.floors().0));
+            self.log_life();
+        }
+    }
+}

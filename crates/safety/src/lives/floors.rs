@@ -1,0 +1,76 @@
+//! Floors: for each seat, the highest claim that has been lodged here. They only rise.
+
+use crate::{Instant, Record, Safety};
+use lantern_protocol::{
+    Life, Lineup, Signed, ValidatorId,
+    wire::{Claims, RequestError},
+};
+use std::collections::BTreeMap;
+
+#[derive(Debug, Default)]
+pub(super) struct Floors(BTreeMap<ValidatorId, Floor>);
+
+#[derive(Debug)]
+struct Floor {
+    claim: Signed<Life>,
+    /// No lock that was taken after this can have had a vote under a lower life of that seat.
+    risen_at: Instant,
+}
+
+impl Safety {
+    /// The claim that is its floor for `seat`, unless that is life 0.
+    pub fn floor_claim(&self, seat: ValidatorId) -> Option<&Signed<Life>> {
+        self.lives.floors.0.get(&seat).map(|floor| &floor.claim)
+    }
+
+    /// It signs under no lineup that names a lower life for `seat`. Its own seat has one only for another process's claim.
+    pub fn floor(&self, seat: ValidatorId) -> Life {
+        self.floor_claim(seat)
+            .map_or(Life::ZERO, |claim| claim.statement)
+    }
+
+    /// When that floor rose.
+    pub fn floor_risen_at(&self, seat: ValidatorId) -> Instant {
+        (self.lives.floors.0.get(&seat)).map_or(Instant::ZERO, |floor| floor.risen_at)
+    }
+
+    /// Every floor above life 0.
+    pub fn floors(&self) -> Claims {
+        Claims(Vec::from_iter(
+            self.lives
+                .floors
+                .0
+                .values()
+                .map(|floor| floor.claim.clone()),
+        ))
+    }
+
+    /// Raises a floor to a verified `claim`, if that is higher. One for its own seat may [end its life](Self::is_superseded).
+    pub fn raise_floor(&mut self, now: Instant, claim: &Signed<Life>) {
+        assert!(self.has_lineups());
+        let is_foreign = claim.signer != self.me || self.meet_claim(claim.statement);
+        if is_foreign && claim.statement > self.floor(claim.signer) {
+            self.set_floor(now, claim.clone());
+            self.wal.append(Record::Floors(vec![claim.clone()]));
+        }
+    }
+
+    /// A replay passes zero for the time, as it does for the locks.
+    pub(crate) fn set_floor(&mut self, risen_at: Instant, claim: Signed<Life>) {
+        let floors = &mut self.lives.floors.0;
+        floors.insert(claim.signer, Floor { claim, risen_at });
+    }
+
+    /// Whether it may sign under `lineup`. Before version 2 there is only the zero one, which a fence can close.
+    pub fn check_lineup(&self, lineup: &Lineup) -> Result<(), RequestError> {
+        if !self.has_lineups() {
+            return lineup.is_zero().then_some(()).ok_or(RequestError::NotReady);
+        }
+        let names_us = self.life() == Some(lineup.life(self.me));
+        let passes = |(&seat, floor): (_, &Floor)| lineup.life(seat) >= floor.claim.statement;
+        match names_us && self.lives.floors.0.iter().all(passes) {
+            true => Ok(()),
+            false => Err(RequestError::Fenced),
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! A process's own life: whether a start may keep it, and how a new one is picked.
+//!
+//! **One life has one history.** So a start keeps its life only if the admission is logged, the store is whole, and no higher
+//! claim is known. Any other start is *lost* if its store is empty or known to be old, and otherwise *doubts*. Being lost is logged
+//! first, and lasts until admission.
+//!
+//! A store's next life is a small *step* above its last. But one that is lost, is a copy, or has met another store's claim *jumps*
+//! far above all that it was shown. So a standby's life outranks every step of the store that it replaced, and that store can pass
+//! it only by jumping in turn. An operator's word that the disk has not gone back counts only if there has been no such jump.
+
+use crate::{Instant, LogIndex, Record, Safety, WallTime, recovery::Loss};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{
+    Digest, Life, Position, Signed, Verify as _,
+    wire::{LifeStage, Phase},
+};
+use std::ops::Range;
+
+/// Both are drawn at random. Two clones pick one life once in 2²⁸, and two racing jumps land within a step of each other
+/// about once in 2¹⁶. A key has room for about 2,700 jumps.
+const STEP: Range<u64> = 1..1 << 28;
+const JUMP: Range<u64> = 1 << 44..1 << 45;
+
+/// What the log holds of its own lives.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct LifeState {
+    /// The claim that was admitted last, unless that is life 0.
+    pub(super) admitted: Option<Signed<Life>>,
+    /// Whether it had an anchor then. Only the row can show the store of such a life whole, and only the witness any other.
+    was_anchored: bool,
+    /// The lives that this store has claimed since.
+    claimed: Vec<Life>,
+    descent: Descent,
+    /// An earlier life may have signed ballots in this turn, and those before it.
+    pub(super) closed_turn: u64,
+}
+
+/// Whether this store's claims follow straight on from its last admission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Descent {
+    #[default]
+    Direct,
+    MustJump,
+    Jumped,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Own {
+    pub state: LifeState,
+    /// The claim that this process has made and that still stands, and the record that holds it.
+    claim: Option<(Signed<Life>, LogIndex)>,
+    /// Whether its operator says that the disk has not gone back. That is never logged, since a copy of the log would say it too.
+    has_word: bool,
+    /// Whether records may have been lost since this process last ran on the store.
+    is_cut: bool,
+    pub entropy: Digest,
+}
+
+/// What a process knows of its life, and its log does not. It outlives the loading of a checkpoint.
+#[derive(Clone, Copy, Debug)]
+pub struct KeptLife {
+    claim: Option<Life>,
+    has_word: bool,
+}
+
+/// What a position that its key has signed shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sign {
+    /// Nothing new.
+    None,
+    /// Its store is old, so it is now lost.
+    OldDisk,
+    /// Another process has been admitted while this one ran.
+    Successor,
+}
+
+/// Where it stands.
+impl Safety {
+    /// Its stage, as peers are told it.
+    pub fn life_stage(&self) -> LifeStage {
+        let own = &self.lives.own;
+        match self.phase() {
+            Phase::Recovering => LifeStage::Lost,
+            Phase::Voting => LifeStage::Voting,
+            _ if !self.is_doubting() => LifeStage::Restarting,
+            _ if own.has_word && own.state.descent == Descent::Direct => LifeStage::Vouched,
+            _ => LifeStage::Doubting,
+        }
+    }
+
+    /// The life that it runs in. One that needs a new life has none until it has claimed that.
+    pub fn life(&self) -> Option<Life> {
+        match self.is_admitted() {
+            true => Some(self.admitted_life()),
+            false => self
+                .lives
+                .own
+                .claim
+                .as_ref()
+                .map(|(claim, _)| claim.statement),
+        }
+    }
+
+    /// The claim to that life, once no crash can make the store forget it.
+    pub fn claim(&self) -> Option<&Signed<Life>> {
+        let own = &self.lives.own;
+        if self.is_admitted() {
+            return own.state.admitted.as_ref();
+        }
+        let durable = own
+            .claim
+            .as_ref()
+            .filter(|(_, record)| *record < self.wal.synced());
+        durable.map(|(claim, _)| claim)
+    }
+
+    /// Whether another process has claimed a life above any of this store's.
+    pub fn is_superseded(&self) -> bool {
+        self.floor(self.me) > self.latest_life()
+    }
+
+    pub(super) fn is_admitted(&self) -> bool {
+        self.life_stage() >= LifeStage::Restarting
+    }
+
+    fn admitted_life(&self) -> Life {
+        (self.lives.own.state.admitted.as_ref()).map_or(Life::ZERO, |claim| claim.statement)
+    }
+
+    fn latest_life(&self) -> Life {
+        let claimed = self.lives.own.state.claimed.last().copied();
+        claimed.unwrap_or(self.admitted_life())
+    }
+
+    pub(super) fn log_life(&mut self) -> LogIndex {
+        self.wal
+            .append(Record::Life(Box::new(self.lives.own.state.clone())))
+    }
+
+    pub(crate) fn replay_life(&mut self, state: LifeState) {
+        self.lives.own.state = state;
+    }
+}
+
+/// Starting.
+impl Safety {
+    /// Starts on a log that has, or may have, forgotten votes.
+    pub(crate) fn start_lost(&mut self, loss: Loss) {
+        self.lives.own.is_cut = true;
+        self.become_lost(loss);
+    }
+
+    /// Ends a start, after any [doubt](Self::doubt_disk). `has_word` is its operator's word that the disk has not gone back.
+    pub fn judge_life(&mut self, is_copy: bool, has_word: bool) {
+        self.lives.own.has_word = has_word;
+        if is_copy || self.life_stage() == LifeStage::Lost {
+            self.break_descent();
+        }
+
+        let state = &self.lives.own.state;
+        let has_changed_anchor =
+            state.admitted.is_some() && state.was_anchored != self.wal.is_anchored();
+        if !state.claimed.is_empty() || state.descent != Descent::Direct || has_changed_anchor {
+            self.doubt_disk(false);
+        }
+    }
+
+    /// What [`Self::resume_life`] needs.
+    pub fn kept_life(&self) -> KeptLife {
+        let Own {
+            claim, has_word, ..
+        } = &self.lives.own;
+        KeptLife {
+            claim: claim.as_ref().map(|(claim, _)| claim.statement),
+            has_word: *has_word,
+        }
+    }
+
+    /// Goes on with what this process `kept` before it loaded its store again, unless that was damaged meanwhile.
+    pub fn resume_life(&mut self, kept: KeptLife) {
+        if self.lives.own.is_cut || self.is_admitted() {
+            return;
+        }
+        self.lives.own.has_word |= kept.has_word;
+        if kept.claim == Some(self.latest_life()) && !self.is_superseded() {
+            self.lives.own.claim = Some((self.sign(self.latest_life()), LogIndex(0)));
+        }
+    }
+}
+
+/// Losing a life, and taking one.
+impl Safety {
+    /// A peer holds a claim to this `life` of our seat. Returns whether that supersedes us.
+    pub(super) fn meet_claim(&mut self, life: Life) -> bool {
+        if life <= self.admitted_life() || self.lives.own.state.claimed.contains(&life) {
+            return false;
+        }
+        self.break_descent();
+        let is_higher = life > self.latest_life();
+        if is_higher {
+            self.drop_claim();
+            self.doubt_life();
+        }
+        is_higher
+    }
+
+    /// Takes a position that a peer has `shown` in our name, unchecked. Until it has heard its peers once, it `is_starting`.
+    pub fn meet_position(&mut self, shown: &Signed<Position>, is_starting: bool) -> Sign {
+        let is_later_life = shown.statement.incarnation > self.position().incarnation;
+        let is_lost = self.life_stage() == LifeStage::Lost;
+        let is_news = is_later_life || !(is_lost || self.may_have_signed(shown.statement));
+        if !is_news || shown.signer != self.me || shown.verify(&self.network).is_err() {
+            return Sign::None;
+        }
+        if is_later_life && !is_starting {
+            self.doubt_life();
+            return Sign::Successor;
+        }
+
+        (self.recovery.state).follow(WallTime(shown.statement.incarnation));
+        self.become_lost(Loss::Certain);
+        self.lives.own.state.descent = Descent::MustJump;
+        self.log_life();
+        self.drop_claim();
+        if is_lost { Sign::None } else { Sign::OldDisk }
+    }
+
+    fn break_descent(&mut self) {
+        if self.lives.own.state.descent == Descent::Direct {
+            self.lives.own.state.descent = Descent::MustJump;
+            self.log_life();
+        }
+    }
+
+    fn drop_claim(&mut self) {
+        self.lives.own.claim = None;
+        self.lives.admission.forget_reports();
+        self.forget_cast_ballots();
+    }
+
+    /// Logs a claim to a life above all that it knows of its seat. It makes none if the key has no life left.
+    pub fn claim_life(&mut self) {
+        assert!(self.has_lineups() && self.life().is_none());
+        let signed_in = Life::try_from(self.position().incarnation).unwrap_or_default();
+        let highest = self.latest_life().max(self.floor(self.me)).max(signed_in);
+        let jumps =
+            self.lives.own.state.descent == Descent::MustJump || highest > self.latest_life();
+
+        let own = &mut self.lives.own;
+        own.entropy = Digest::of(&[&own.entropy.0]);
+        let random =
+            u64::from_le_bytes(*own.entropy.0.first_chunk().expect("a hash has eight bytes"));
+        let span = if jumps { JUMP } else { STEP };
+        let number = highest.number() + span.start + random % (span.end - span.start);
+        let Some(life) = Life::new(highest.generation(), number) else {
+            return;
+        };
+
+        own.state.claimed.push(life);
+        if own.state.descent == Descent::MustJump {
+            own.state.descent = Descent::Jumped;
+        }
+        self.log_life();
+        let record = self.rename_feed(life);
+        self.lives.own.claim = Some((self.sign(life), record));
+    }
+
+    /// Its claim is admitted. Earlier lives may have signed ballots up to `closed_turn`.
+    pub(super) fn admit_life(&mut self, now: Instant, closed_turn: u64) {
+        let own = &mut self.lives.own;
+        let (claim, _) = own.claim.take().expect("it has claimed a life");
+        own.has_word = false;
+        own.state = LifeState {
+            admitted: Some(claim),
+            was_anchored: self.wal.is_anchored(),
+            closed_turn,
+            ..LifeState::default()
+        };
+        self.log_life();
+        self.forget_signed_positions();
+        self.begin_voting(now);
+    }
+}

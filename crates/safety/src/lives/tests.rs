@@ -1,0 +1,236 @@
+//! The counts, among four. `traps/lives.rs` in the simulator plays whole attacks.
+
+use crate::{NotAdopted, ReportQuestion, fixture::*};
+use lantern_protocol::{
+    Life, LineupId, Protocol, ProvedRoster, Roster, Signed, Step,
+    wire::{
+        Claims, LifeReport,
+        LifeStage::{self, Doubting, Lost, Voting, Vouched},
+        Survey,
+    },
+};
+
+/// Validator 0, at that stage, with a claim that is durable.
+fn claiming(stage: LifeStage) -> Safety {
+    let mut replay = replay(&opening_accounts(), LogIndex(0));
+    replay.allow_lineups();
+    let opened = ProvedRoster {
+        roster: Roster {
+            number: 1,
+            previous: network().id(),
+            protocol: Protocol::LINEUPS,
+            descriptors: Vec::new(),
+        },
+        turn: 1,
+        step: Step::Open,
+        signatures: Vec::new(),
+        lineup: LineupId::ZERO,
+    };
+    let founded = (stage != Lost).then_some(Record::Founded);
+    for record in founded.into_iter().chain([Record::Roster(opened.into())]) {
+        replay
+            .record(record, |_| None, &mut Permits::default())
+            .unwrap();
+    }
+    let mut safety = replay.finish(WallTime(1));
+    safety.doubt_disk(false);
+    safety.judge_life(false, stage == Vouched);
+    assert_eq!(safety.life_stage(), stage);
+    safety.claim_life();
+    assert_eq!(safety.claim(), None, "it is not durable yet");
+    sync(&mut safety);
+    safety
+}
+
+fn sync(safety: &mut Safety) {
+    while safety.take_record().is_some() {}
+    safety.on_synced(safety.wal.end());
+}
+
+fn claim(seat: ValidatorId, number: u64) -> Signed<Life> {
+    Signed::new(&network(), seat, &key(seat), Life::new(0, number).unwrap())
+}
+
+/// The report of a peer in life 5.
+fn life_report(stage: LifeStage) -> LifeReport {
+    LifeReport {
+        life: claim(1, 5).statement,
+        stage,
+        floors: Claims::default(),
+        turn: 0,
+        roster: None,
+        page: no_locks(),
+    }
+}
+
+fn ask(safety: &Safety, peer: ValidatorId) -> ReportQuestion {
+    safety.report_question(peer, Voting).expect("it is wanted")
+}
+
+fn answer(safety: &mut Safety, question: ReportQuestion, report: &LifeReport) -> bool {
+    let adopted = safety.adopt_life_report(Instant::ZERO, question, report, report.page.position);
+    assert!(adopted.unwrap().next_page.is_none());
+    safety.try_admit(Instant::ZERO)
+}
+
+/// Returns whether that admitted it.
+fn hear(safety: &mut Safety, peer: ValidatorId, report: &LifeReport) -> bool {
+    answer(safety, ask(safety, peer), report)
+}
+
+fn begin_round(safety: &mut Safety) {
+    let members = (1..4).map(|peer| (peer, Some(claim(peer, 5))));
+    safety.begin_round_among(Instant::ZERO, members.collect());
+}
+
+fn lodges(safety: &mut Safety, peer: ValidatorId, stage: LifeStage) {
+    let survey = Survey {
+        stage,
+        claim: Some(claim(peer, 5)),
+        position: Default::default(),
+        is_lodged: true,
+        your_claim: None,
+        your_end: None,
+    };
+    safety.take_survey(Instant::ZERO, peer, &safety.lodging(), &survey);
+}
+
+/// Whether peers at these stages admit one at that `stage`, by both rounds.
+fn admit(stage: LifeStage, peers: &[LifeStage]) -> bool {
+    let mut safety = claiming(stage);
+    begin_round(&mut safety);
+    (1..)
+        .zip(peers)
+        .for_each(|(peer, &stage)| lodges(&mut safety, peer, stage));
+    (1..)
+        .zip(peers)
+        .any(|(peer, &stage)| hear(&mut safety, peer, &life_report(stage)))
+}
+
+#[test]
+fn each_count_needs_all_that_it_names() {
+    assert!(admit(Lost, &[Voting, Voting, Voting]));
+    assert!(!admit(Lost, &[Voting, Voting]));
+    assert!(!admit(Lost, &[Voting, Voting, Vouched]));
+
+    assert!(admit(Doubting, &[Doubting, Doubting, Doubting]));
+    assert!(!admit(Doubting, &[Voting, Voting, Lost]));
+    assert!(!admit(Doubting, &[Voting, Voting]));
+
+    assert!(admit(Vouched, &[Voting, Vouched]));
+    assert!(!admit(Vouched, &[Voting, Doubting]));
+    assert!(!admit(Vouched, &[Voting]));
+}
+
+#[test]
+fn a_report_stops_counting_once_its_life_is_below_a_floor() {
+    let mut safety = claiming(Lost);
+    hear(&mut safety, 1, &life_report(Voting));
+    hear(&mut safety, 2, &life_report(Voting));
+    let floors = Claims(vec![claim(1, 6)]);
+    assert!(!hear(
+        &mut safety,
+        3,
+        &LifeReport {
+            floors,
+            ..life_report(Voting)
+        }
+    ));
+    let life = claim(1, 6).statement;
+    assert!(hear(
+        &mut safety,
+        1,
+        &LifeReport {
+            life,
+            ..life_report(Voting)
+        }
+    ));
+}
+
+#[test]
+fn a_doubters_report_counts_only_if_it_was_asked_for_after_all_had_lodged() {
+    let mut safety = claiming(Doubting);
+    begin_round(&mut safety);
+    [1, 2]
+        .into_iter()
+        .for_each(|peer| lodges(&mut safety, peer, Doubting));
+    let early = ask(&safety, 1);
+    lodges(&mut safety, 3, Doubting);
+    answer(&mut safety, early, &life_report(Doubting));
+    assert!(
+        ![2, 3]
+            .into_iter()
+            .any(|peer| hear(&mut safety, peer, &life_report(Doubting)))
+    );
+    assert!(hear(&mut safety, 1, &life_report(Doubting)));
+}
+
+#[test]
+fn and_only_from_the_life_that_lodged() {
+    let mut safety = claiming(Doubting);
+    begin_round(&mut safety);
+    (1..4).for_each(|peer| lodges(&mut safety, peer, Doubting));
+    let life = claim(1, 6).statement;
+    hear(
+        &mut safety,
+        1,
+        &LifeReport {
+            life,
+            ..life_report(Doubting)
+        },
+    );
+    assert!(
+        ![2, 3]
+            .into_iter()
+            .any(|peer| hear(&mut safety, peer, &life_report(Doubting)))
+    );
+}
+
+#[test]
+fn another_stores_claim_ends_the_word_and_a_higher_one_the_claim_too() {
+    let mut safety = claiming(Vouched);
+    let own = safety.life().unwrap().number();
+    assert!(own < 1 << 28, "it is a step");
+    safety.raise_floor(Instant::ZERO, &claim(0, own));
+    assert_eq!(safety.life_stage(), Vouched);
+    safety.raise_floor(Instant::ZERO, &claim(0, own - 1));
+    assert_eq!(
+        (safety.life_stage(), safety.is_superseded()),
+        (Doubting, false)
+    );
+
+    let question = ask(&safety, 1);
+    let floors = Claims(vec![claim(0, own + 1)]);
+    let report = LifeReport {
+        floors,
+        ..life_report(Voting)
+    };
+    let adopted = safety.adopt_life_report(Instant::ZERO, question, &report, report.page.position);
+    assert_eq!((adopted, safety.life()), (Err(NotAdopted::Stale), None));
+    safety.claim_life();
+    assert!(
+        safety.life().unwrap().number() > own + (1 << 44),
+        "it jumps"
+    );
+}
+
+#[test]
+fn a_lost_store_jumps_though_it_is_shown_nothing() {
+    assert!(claiming(Lost).life().unwrap().number() >= 1 << 44);
+}
+
+#[test]
+fn a_count_on_a_word_does_not_reopen_a_turn() {
+    let mut safety = claiming(Vouched);
+    safety.lives.own.state.closed_turn = 9;
+    begin_round(&mut safety);
+    [1, 2]
+        .into_iter()
+        .for_each(|peer| lodges(&mut safety, peer, Voting));
+    assert!(
+        [1, 2]
+            .into_iter()
+            .any(|peer| hear(&mut safety, peer, &life_report(Voting)))
+    );
+    assert_eq!(safety.closed_turn(), 9);
+}

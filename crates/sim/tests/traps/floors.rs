@@ -1,0 +1,253 @@
+//! What a liar can do with claims, and how floors bear on cuts and ballots.
+
+use super::{
+    anchors::bob_pays,
+    lives::{life, of_four, recovers},
+    *,
+};
+use lantern_protocol::{
+    Life, Lineup, Step,
+    wire::{Claims, Reply, Request, RequestError},
+};
+use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
+
+const GRACE: u64 = 8_000;
+const TURN: u64 = 3_000;
+
+fn lodge(cluster: &mut Cluster, to: ValidatorId, seat: ValidatorId, number: u64) {
+    let claim = cluster.founding.claim(seat, number);
+    cluster.tell(LIAR, [to], Request::Lodge(Claims(vec![claim])));
+}
+
+fn floor(cluster: &Cluster, at: ValidatorId, seat: ValidatorId) -> u64 {
+    cluster.validator(at).safety().floor(seat).number()
+}
+
+#[test]
+fn before_version_2_no_claim_is_taken_and_no_lineup_is_signed_under() {
+    let mut cluster = cluster();
+    lodge(&mut cluster, 0, LIAR, 5);
+    cluster.run(2 * GRACE);
+    assert_eq!(floor(&cluster, 0, LIAR), 0);
+    let lineup = Lineup::new(0, [0, 0, 0, 5].map(|it| Life::new(0, it).unwrap()));
+    let batch = cluster.batch_under(lineup, &[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
+    assert_eq!(cluster.vote(0, &batch), Err(RequestError::NotReady));
+}
+
+#[test]
+fn in_version_2_no_fence_is_raised() {
+    let mut cluster = with_the_liar(of_four());
+    let through = cluster.time(0).wall;
+    cluster.run(10_000);
+    let (fence, after) = (true, None);
+    cluster.tell(
+        LIAR,
+        [0],
+        Request::Report {
+            through,
+            fence,
+            after,
+        },
+    );
+    cluster.run(100);
+    assert_eq!(cluster.validator(0).fence(), 0);
+}
+
+#[test]
+fn a_claim_is_shown_at_once_and_voids_nothing_for_a_grace() {
+    let mut cluster = with_the_liar(of_four());
+    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
+    lodge(&mut cluster, 0, LIAR, 5);
+    let id = cluster.tell(cluster.client(), [0], Request::Claims(Lineup::ZERO, None));
+    let shown = cluster.await_reply(id, cluster.now() + 100);
+    let Some((_, Reply::Claims(shown))) = shown else {
+        panic!("it shows nothing")
+    };
+    assert_eq!(shown.claims.0, [cluster.founding.claim(LIAR, 5)]);
+
+    cluster.run(GRACE - 200);
+    assert!(cluster.vote(0, &batch).is_ok());
+    cluster.run(300);
+    assert_eq!(cluster.vote(0, &batch), Err(RequestError::Fenced));
+    assert_eq!(
+        floor(&cluster, 1, LIAR),
+        0,
+        "a claim that is only shown raises no floor"
+    );
+}
+
+#[test]
+fn a_stream_of_low_claims_holds_up_a_high_one_for_only_one_more_grace() {
+    let mut cluster = with_the_liar(of_four());
+    for number in 1..=2 * GRACE / 200 + 2 {
+        lodge(
+            &mut cluster,
+            0,
+            LIAR,
+            if number == 2 { 1_000 } else { number },
+        );
+        cluster.run(200);
+    }
+    assert_eq!(floor(&cluster, 0, LIAR), 1_000);
+}
+
+/// The claim is a dead twin's. Validator 1 has it only from the liar's showing it, so no peer has it to show.
+#[test]
+fn a_seat_is_told_of_the_life_that_a_maker_names_for_it() {
+    let mut cluster = of_four();
+    let claim = cluster.founding.claim(0, 1 << 44);
+    cluster.wrap(LIAR, |inner| {
+        Editor::wrap(inner, move |reply| {
+            if let Reply::Status(_) = reply {
+                let (claims, wants_own) = (Claims(vec![claim.clone()]), false);
+                *reply = Reply::Claims(lantern_protocol::wire::ShownClaims { claims, wants_own });
+            }
+        })
+    });
+    cluster.cut(0, LIAR);
+    assert!(
+        cluster.run_until(20_000, |it| !it.is_voting(0)),
+        "it is benched unseen"
+    );
+    cluster.heal();
+    joins(&mut cluster, 0);
+    assert!(life(&cluster, 0).number() > 1 << 44);
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Validator 1 has a floor that the others never hear of, so their cuts name a lineup below it.
+#[test]
+fn no_state_is_signed_under_a_lineup_that_a_floor_has_passed() {
+    let mut cluster = of_four();
+    lodge(&mut cluster, 1, LIAR, 5);
+    cluster.cut(1, LIAR);
+    cluster.wrap(1, |inner| {
+        Editor::wrap(inner, |reply| {
+            if let Reply::Claims(shown) = reply {
+                shown.claims.0.clear();
+            }
+        })
+    });
+    cluster.run(GRACE + 100);
+    let lineup = Lineup::ZERO;
+    let endorsed = |it: &Cluster, id| it.count(id, Event::Endorsed);
+    for next in 0..100 {
+        let batch = cluster.batch_under(
+            lineup.clone(),
+            &[cluster.founding.transfer(BOB, next, BOB, 1)],
+        );
+        let certificate = cluster.collect(&batch, &[0, 2, LIAR], &[]);
+        let receipt = Cluster::receipt(&batch, 0, &certificate);
+        ALL.iter()
+            .for_each(|&id| _ = cluster.deliver(id, receipt.clone()));
+        cluster.run(400);
+    }
+    assert!(endorsed(&cluster, 0) > 3);
+    assert!(
+        endorsed(&cluster, 1) <= cluster.count(1, Event::Proposed),
+        "it signed another's cut"
+    );
+}
+
+/// A validator whose replies are edited.
+struct Editor<F>(Box<dyn Machine>, F);
+
+impl<F: FnMut(&mut Reply) + Send + 'static> Editor<F> {
+    fn wrap(inner: Box<dyn Machine>, edit: F) -> Box<dyn Machine> {
+        Box::new(Self(inner, edit))
+    }
+}
+
+impl<F: FnMut(&mut Reply) + Send> Machine for Editor<F> {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.0.poll()?;
+        if let Effect::Reply(_, answer) = &mut effect {
+            (self.1)(&mut answer.reply);
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+/// Validators 0 and 1 back one draft, which the liar can make a bond of. In that same turn validator 0 loses its disk, and its
+/// operator changes sides.
+#[test]
+fn a_new_life_backs_no_rival_in_a_turn_that_the_old_one_signed_in() {
+    const LONG_TURN: u64 = 60_000;
+    let parameters = Parameters {
+        checkpoint_turn_ms: LONG_TURN,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[100], parameters).with_lineups());
+    cluster.corrupt(LIAR, None);
+    cluster.run(LONG_TURN - cluster.time(0).wall % LONG_TURN);
+    let [one, other] = [1, 2].map(|port| cluster.draft(1, port));
+    [0, 1]
+        .into_iter()
+        .for_each(|id| cluster.approve(id, Some(&one)));
+    cluster.run(2_000);
+    assert!(
+        cluster
+            .provable_rosters()
+            .iter()
+            .any(|it| it.step == Step::Back)
+    );
+
+    cluster.wipe(0);
+    [0, 2]
+        .into_iter()
+        .for_each(|id| cluster.approve(id, Some(&other)));
+    recovers(&mut cluster, 0);
+    cluster.run(10_000);
+    assert!(
+        cluster
+            .provable_rosters()
+            .iter()
+            .all(|it| it.roster == one.id())
+    );
+
+    [1, LIAR]
+        .into_iter()
+        .for_each(|id| cluster.approve(id, Some(&other)));
+    assert!(cluster.run_until(2 * LONG_TURN, |it| it.rosters(0).id() == other.id()));
+    assert_eq!(cluster.violations(), [""; 0]);
+}
+
+/// Of seven, validator 1 is cut off until the new life has been admitted with the liar's report.
+#[test]
+fn a_report_from_a_future_turn_holds_up_only_ballots_and_only_until_a_count_without_it() {
+    let parameters = Parameters {
+        checkpoint_turn_ms: TURN,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(7, &[100, 100], parameters).with_lineups());
+    cluster.wrap(LIAR, |inner| {
+        Editor::wrap(inner, |reply| {
+            if let Reply::LifeReport(report) = reply {
+                report.turn = u64::MAX;
+            }
+        })
+    });
+    cluster.cut(0, 1);
+    recovers(&mut cluster, 0);
+    cluster.crash(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    bob_pays(&mut cluster, &[0, 2, 4, 5, 6]);
+
+    let draft = cluster.draft(0, 1);
+    [0, 2, 4, 5, 6]
+        .into_iter()
+        .for_each(|id| cluster.approve(id, Some(&draft)));
+    let is_open = |it: &Cluster| it.rosters(2).id() == draft.id();
+    assert!(!cluster.run_until(10 * TURN, is_open));
+    cluster.heal();
+    assert!(cluster.run_until(10 * TURN, is_open));
+}

@@ -1,0 +1,286 @@
+//! Getting to vote after a start: surveying peers, catching up, claiming a life, and gathering reports.
+//!
+//! A claim benches whoever runs in the seat's last life. So it is made only once enough peers have answered to admit it, and, if
+//! they vote, once we have caught up with them.
+
+mod peer;
+
+use super::Waits;
+use crate::{event::Event, follow::Follower, net::Net, replica::Replica};
+use lantern_protocol::{
+    Life, Position, Signed, ValidatorId,
+    wire::{LifeReport, LifeStage, Survey},
+};
+use lantern_safety::{Duration, Instant, KeptLife, Sign, reports_needed};
+use peer::Peer;
+use std::collections::BTreeMap;
+
+/// The peers of one try at counts b and c, each with its claim.
+type Members = BTreeMap<ValidatorId, Option<Signed<Life>>>;
+
+/// What a process has learnt of rivals. It outlives each load of the store.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Patience {
+    /// Until then, another process's claim or position was there before us, and we take its place. From then on, it takes ours.
+    starts_until: Option<Instant>,
+    /// The other process's claim that we wait for, and until when.
+    rival: Option<(Life, Instant)>,
+    /// How many we have waited for. Each wait is twice the last, so two that both fail do not outbid each other for ever.
+    rivals: u32,
+    kept: Option<KeptLife>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Joining {
+    peers: BTreeMap<ValidatorId, Peer>,
+    patience: Patience,
+    /// Our claim, and since when we have had it.
+    claimed: Option<(Life, Instant)>,
+    /// The latest try at counts b and c for that claim, and when it began.
+    round: Option<(Members, Instant)>,
+    /// Since when we have caught up with `f` peers.
+    some_followed_at: Option<Instant>,
+    /// Whether reads and checkpoints may be under way.
+    has_voted: bool,
+    /// Whether the operator has been told that our doubt may last.
+    has_warned: bool,
+    /// Whether the driver has been told to load the store again, or to end.
+    has_ended: bool,
+}
+
+/// What it is told.
+impl Joining {
+    pub fn handover(&self, replica: &Replica) -> Patience {
+        let kept = Some(replica.safety().kept_life());
+        Patience {
+            kept,
+            ..self.patience
+        }
+    }
+
+    pub fn resume(&mut self, replica: &mut Replica, patience: Patience) {
+        self.patience = patience;
+        patience
+            .kept
+            .into_iter()
+            .for_each(|kept| replica.resume_life(kept));
+    }
+
+    /// There has been a break in the hold on the anchor. No answer to an earlier question counts.
+    pub fn on_break(&mut self, replica: &mut Replica) {
+        replica.await_denials();
+        self.peers.values_mut().for_each(Peer::survey_afresh);
+    }
+
+    /// `peer` follows our feed from `cursor`. If that is beyond its end, the peer may hold a position that shows our disk to be old.
+    pub fn on_followed(&mut self, replica: &Replica, peer: ValidatorId, cursor: Position) {
+        if cursor > replica.safety().synced_position() {
+            self.peers.entry(peer).or_default().is_suspicious = true;
+        }
+    }
+
+    pub fn on_survey(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        peer: ValidatorId,
+        id: u64,
+        survey: &Survey,
+    ) {
+        let Some(lodging) = self
+            .peers
+            .get_mut(&peer)
+            .and_then(|it| it.on_survey(peer, id, survey))
+        else {
+            return;
+        };
+        let now = replica.now().steady;
+        let was_after_break = replica.safety().is_calling_roll();
+        let is_starting = self.patience.starts_until.is_none_or(|until| now < until);
+        if replica.take_survey(peer, &lodging, survey, is_starting) == Sign::Successor
+            && !self.has_ended
+        {
+            self.has_ended = true;
+            replica.count(Event::GaveWay);
+            return net.reload_at_once(replica);
+        }
+
+        if is_starting {
+            self.patience.rival = Some((replica.safety().floor(replica.me()), now));
+        }
+        if replica.safety().has_denials() {
+            // The slowest honest peer may be the only one that knows of it.
+            (self.patience.starts_until).get_or_insert(now + Waits::of(replica).hop * 2);
+        }
+        if was_after_break && !replica.safety().is_calling_roll() {
+            net.request_round(replica);
+        }
+    }
+
+    pub fn on_report(
+        &mut self,
+        replica: &Replica,
+        peer: ValidatorId,
+        id: u64,
+        report: Box<LifeReport>,
+    ) {
+        if let Some(it) = self.peers.get_mut(&peer) {
+            it.on_report(replica, id, report);
+        }
+    }
+
+    /// This follows every input. If that has ended our life, the work that we began as a voter must go, and nothing that is held may leave.
+    pub fn reload_if_stopped(&mut self, replica: &Replica, net: &mut Net) {
+        if replica.is_voting() {
+            self.has_voted = true;
+        } else if self.has_voted && !std::mem::replace(&mut self.has_ended, true) {
+            net.reload_and_resume_at_once(replica);
+        }
+    }
+
+    /// Whether we have caught up with some peers, and have since waited in vain for the rest.
+    pub fn is_stalled(&self, replica: &Replica) -> bool {
+        let lag = Duration(replica.network().parameters().cut_lag());
+        let is_long_ago = |since| replica.now().steady >= since + lag;
+        !replica.is_voting() && self.some_followed_at.is_some_and(is_long_ago)
+    }
+}
+
+/// What it does.
+impl Joining {
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &mut Follower) {
+        let safety = replica.safety();
+        let turn = replica.now().wall.0 / replica.network().parameters().checkpoint_turn_ms;
+        let wants_reports = match safety.life_stage() {
+            LifeStage::Voting => safety.closed_turn() > turn,
+            stage => stage != LifeStage::Restarting,
+        };
+        let is_active = wants_reports || !replica.is_voting() || safety.is_calling_roll();
+        let is_suspected = self.peers.values().any(|peer| peer.is_suspicious);
+        if self.has_ended || !(is_active || is_suspected) {
+            return;
+        }
+
+        let lodging = safety.lodging();
+        for id in replica.others() {
+            let peer = self.peers.entry(id).or_default();
+            if is_active || peer.is_suspicious {
+                peer.survey(replica, net, id, &lodging);
+            }
+            peer.follow(replica, follower, id);
+            if wants_reports {
+                peer.gather(replica, net, follower, id);
+            }
+        }
+
+        if replica.safety().life().is_none()
+            && self.has_waited_for_rival(replica)
+            && self.could_be_admitted(replica)
+        {
+            self.end_start(replica);
+            replica.claim_life();
+        }
+        if replica.safety().is_doubting() {
+            self.try_doubters(replica);
+        }
+        let followed = self.count(|peer| peer.is_followed);
+        // Until peers have told the time, ours may run ahead, and a ballot from the future would hold up our later ones.
+        if replica.is_clock_limited() && !self.has_voted_and_stopped(replica) {
+            replica.try_admit(followed >= 2 * replica.network().faults());
+        }
+        self.watch_for_stall(replica, followed);
+    }
+
+    fn has_voted_and_stopped(&self, replica: &Replica) -> bool {
+        self.has_voted && !replica.is_voting()
+    }
+
+    fn end_start(&mut self, replica: &Replica) {
+        let now = replica.now().steady;
+        self.patience.starts_until = Some(self.patience.starts_until.map_or(now, |it| it.min(now)));
+    }
+
+    fn count(&self, test: impl Fn(&Peer) -> bool) -> usize {
+        self.peers.values().filter(|peer| test(peer)).count()
+    }
+
+    fn sees_voters(&self, replica: &Replica) -> bool {
+        self.count(|peer| peer.stage() == Some(LifeStage::Voting))
+            >= reports_needed(replica.network())
+    }
+
+    /// A claim that another process has made since we started gets the time to be admitted, and to sign a position.
+    fn has_waited_for_rival(&mut self, replica: &Replica) -> bool {
+        let (safety, now, patience) = (replica.safety(), replica.now().steady, &mut self.patience);
+        if !safety.is_superseded() {
+            return true;
+        }
+        let rival = safety.floor(replica.me());
+        if patience.rival.is_none_or(|(awaited, _)| awaited != rival) {
+            let wait = Waits::of(replica).grace * (2 << patience.rivals.min(u16::BITS));
+            (patience.rival, patience.rivals) = (Some((rival, now + wait)), patience.rivals + 1);
+        }
+        patience.rival.is_some_and(|(_, until)| now >= until)
+    }
+
+    fn could_be_admitted(&self, replica: &Replica) -> bool {
+        let followed_voters =
+            self.count(|it| it.is_followed && it.stage() == Some(LifeStage::Voting));
+        let stages = Vec::from_iter(self.peers.values().filter_map(Peer::stage));
+        let has_others = stages.len() + 1 == replica.network().size()
+            || replica.safety().could_count_doubters(stages);
+
+        // A liar may say that it votes, and list what it never delivers.
+        followed_voters >= reports_needed(replica.network())
+            || (has_others && (!self.sees_voters(replica) || self.is_stalled(replica)))
+    }
+
+    /// Begins a try at counts b and c, if that could succeed, and neither count a nor the last try is about to.
+    fn try_doubters(&mut self, replica: &mut Replica) {
+        let (now, waits) = (replica.now().steady, Waits::of(replica));
+        let Some(life) = replica.safety().claim().map(|claim| claim.statement) else {
+            return;
+        };
+        if self.claimed.is_none_or(|(claimed, _)| claimed != life) {
+            (self.claimed, self.round) = (Some((life, now)), None);
+        }
+        let has_tried_voters = self
+            .claimed
+            .is_some_and(|(_, at)| now >= at + waits.grace + waits.hop);
+        if self.sees_voters(replica) && !has_tried_voters {
+            return;
+        }
+
+        let could_count = |members: &mut dyn Iterator<Item = &ValidatorId>| {
+            (replica.safety()).could_count_doubters(members.filter_map(|id| self.peers[id].stage()))
+        };
+        let claim_of = |(&id, peer): (_, &Peer)| Some((id, peer.claim()?));
+        let members = Members::from_iter(self.peers.iter().filter_map(claim_of));
+
+        // Liars can change their claims at will, so a try goes on while the others are enough. It may have to wait for two graces.
+        let goes_on = self.round.as_ref().is_some_and(|(last, began)| {
+            let mut unchanged = last.keys().filter(|id| members.get(id) == last.get(id));
+            *last == members || (now < *began + waits.grace * 3 && could_count(&mut unchanged))
+        });
+        if !goes_on && could_count(&mut members.keys()) {
+            replica.begin_round_among(members.clone());
+            self.round = Some((members, now));
+        }
+    }
+
+    fn watch_for_stall(&mut self, replica: &mut Replica, followed: usize) {
+        if followed >= replica.network().faults() {
+            self.some_followed_at.get_or_insert(replica.now().steady);
+        }
+        if replica.is_voting() {
+            self.end_start(replica);
+        }
+        let is_in_vain = self.is_stalled(replica) && !self.sees_voters(replica);
+        if replica.safety().is_doubting()
+            && is_in_vain
+            && !std::mem::replace(&mut self.has_warned, true)
+        {
+            replica.count(Event::DoubtLasts);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+# Building lineups
+
+> 2027-01-10, `bed1bc99`. **Being built.**
+
+[The design](lineups.md) has the rules and the build order, and this page uses its numbers. It says what is in the code, where that departs from the design, what was measured, and what is next.
+
+**Only the simulator runs version 2.** It calls `Restore::allow_lineups`, and no process does. So real networks behave as before, but for the count `r`.
+
+## What is built
+
+| Rules | Where | Caught by |
+|---|---|---|
+| The count `r` (step 1) | `safety/src/evidence.rs` | [Z3602](../bugs/Z3602-five-validators.md) |
+| 1, 2 and the jump of 6: a process's own life | `safety/src/lives/own.rs`, `witness.rs` | `traps/lives.rs` |
+| 3 to 5: floors, and what passes them | `safety/src/lives/floors.rs`. `check_may_vote` takes the lineup, so no caller can forget it | `traps/lives.rs`, `traps/floors.rs` |
+| 8 and 10: reports, and the closed turn | `safety/src/lives/report.rs` | The same |
+| 7 and 9: lodging, and counts a, b and c | `safety/src/lives/admission.rs` | `safety/src/lives/tests.rs` |
+| 6 and 14: the survey, and rivals | `validator-rules/src/lives/joining.rs` | `traps/lives.rs` |
+| 11: the grace | `validator-rules/src/lives/lodging.rs` | `tests/claims.rs` |
+| 12: making lineups | `core/src/claims.rs`, `validator-rules/src/lives/showing.rs`, `gateway-rules/src/lineups.rs`, `reads/renewal.rs` | The same |
+| 13: tallies of ballots | `validator-rules/src/roster/tallies.rs` | The same, and the seeds |
+
+The planted bugs from `floors-refuse-nothing` on each remove one of those rules. Each was planted, and its test failed. Two were missed at first, and got better tests.
+The new rules share five small changes of stage with the old ones, at the end of `recovery.rs`, and the adoption of a page of locks. They added one pair of constants, the step and the jump. Every wait follows from `skew_ms` and `delay_ms`.
+
+## Where it departs from the design
+
+Nobody but its author has read these. The first five bear on safety.
+
+| The design | The code | Why |
+|---|---|---|
+| The row is taken at admission | It is taken at the start, as today | A log that lacks the row's head is then lost, which is what that cure was for, and the third reading's late taking cannot happen. The price is today's: a stray start on a row that stands still costs the first process a recovery |
+| `trust` stands in for an empty row, and keeps the life | A word never keeps a life | One rule fewer, and two trusted copies cannot share a life. It costs a grace |
+| `Lock::issued` becomes a count | Each account's locks have the steady time of the first. A report lists the accounts locked by the time that the floor rose | The record keeps its bytes. A replayed or adopted lock has time zero |
+| All lodging ends before any counted report is asked for | Peers are ordered by when they lodged. The first so many count together, if each was asked after the last of them | So a liar that lodges and never reports holds up no count c |
+| A peer signs a ballot "if it would still sign" it | It signs again the last that it logged for that step, in this life and this process | Floors only rise, so that gives no more than signing under every lineup at once |
+| Claims are pushed to every peer and gateway | A maker names its lineup to each validator every second, and is told the claims above it | It needs no state for a link, and no message must arrive. It takes a second of the grace, and 804 bytes a second on each link among 100 |
+| Any process waits 30 s for another's claim | Only for one that is made after its start, and then for two graces, doubling | A start already outbids a life that votes. With the wait, 10 of 1,600 seeds missed their 30 s: a disk was lost twice, and the second waited for the first one's dead claim |
+| A superseded process "waits" | It stops voting at once, and loads its store again | A replaced process must give no vote |
+| A report from a future turn counts for all but ballots | A count's closed turn is the `r`-th lowest reported. While that is in the future, a voter goes on asking | It is the same rule, as one number |
+
+## Liars who claim without pause
+
+This is acceptance test 3, in the simulator, and so in simulated time. `f` liars never vote. Each gives every honest validator another claim four times a second, so no two have the same floors.
+Validators are in four regions, up to 220 ms apart. The gateway is the real one's rules.
+
+    cargo test --workspace --test claims -- --include-ignored --nocapture
+
+| Among 100, 200 payments a second, in ms | Silent liars | Claiming liars |
+|---|---|---|
+| Payments, p50 and p99 | 158, 163 | 158, 163 |
+| At a gateway that has just started | 835, 1,110 | 835, 1,107 |
+| At one that learns of claims only by being refused | 233, 233 | 233, 599 |
+| Reads | 276, 286 | 276, 286 |
+| At a gateway that has just started | 272, 279 | 267, 343 |
+| An abandoned transfer is finished | 735 | 737 |
+| Checkpoints in 43 s, and a roster | 5, opens | 5, opens |
+
+**Claims cost nothing that shows, so the design stands.** Among 13 it is the same, and CI runs that. With the grace removed, it fails.
+
+**One criterion is missed, for another reason.** A new gateway's p99 is over a second with no claims at all. We first took that for a refused lineup, and then for a slow first batch. It is `wariness.rs`: for 10 s a new gateway has a quorum deny each slot's receipt
+before it batches the transfer. So the test holds a new gateway to what it takes beside silent liars, plus a round trip.
+
+**Not measured:** the full load, processor time, and real links. The simulator has no cost for verifying, and a liar's lodging of 100 claims costs a peer 100 signatures.
+
+**Reports.** Among seven at 1,000 payments a second, with over 50 locks in flight at each peer, a recovery was sent no lock. So a report is its floors, 74 bytes for each seat that has left life 0, and the latest roster.
+A lost disk votes again 9 to 11 s after its start. A reboot of all four takes under 4 s, with no operator.
+
+## Seeds
+
+`LINEUPS=1` founds the simulator's worlds in version 2. The liar that lies in recoveries then also claims without pause, passes on every claim that it overhears, and gives empty reports as a voter.
+
+2,200 seeds passed: plain, with reboots, with anchors and reboots, and with takeovers.
+
+Two seeds failed at first through the world, and not the rules. A liar that has claimed has ended its own life, so it cannot help in a truce until it is admitted again. It now counts among those that may need to recover, as twins do.
+
+## What is next
+
+The switch (step 7), `trust --alone`, and keys (step 6).
