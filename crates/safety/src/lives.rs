@@ -36,6 +36,7 @@ mod admission;
 mod floors;
 mod own;
 mod report;
+mod switch;
 #[cfg(test)]
 mod tests;
 

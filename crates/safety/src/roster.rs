@@ -64,9 +64,13 @@ impl Safety {
 
     /// Takes in a verified proof, and logs it if it moves the chain on. Returns whether it did.
     pub fn learn_roster(&mut self, proved: ProvedRoster) -> bool {
+        let had_lineups = self.has_lineups();
         let is_news = self.rosters.learn(proved.clone());
         if is_news {
             self.wal.append(Record::Roster(Box::new(proved)));
+        }
+        if self.has_lineups() && !had_lineups {
+            self.on_lineups_opened();
         }
         is_news
     }
@@ -117,6 +121,9 @@ impl Safety {
     fn may_sign(&self, now: WallTime, ballot: Ballot) -> bool {
         let turn = ballot.turn;
         let rises = self.ballots.signed.allow(ballot, self.turn_at(now));
+        if ballot.step == Step::Open && self.is_switching() {
+            return rises;
+        }
         let is_open = ballot.step == Step::Open || turn > self.closed_turn();
         rises && is_open && self.check_time(now, self.start_of(turn)).is_ok()
     }

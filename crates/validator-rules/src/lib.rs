@@ -137,6 +137,7 @@ pub struct Validator {
 impl Machine for Validator {
     fn handle(&mut self, now: Time, input: Input) {
         self.replica.set_now(now.typed());
+        let had_lineups = self.replica.safety().has_lineups();
 
         match input {
             Input::Room(bytes) => self.room.set(bytes),
@@ -188,6 +189,9 @@ impl Machine for Validator {
             Input::Tick => self.tick(),
         }
         if self.replica.safety().has_lineups() {
+            if !had_lineups {
+                self.joining.on_switch(&self.replica, &mut self.net);
+            }
             self.joining.reload_if_stopped(&self.replica, &mut self.net);
         }
     }

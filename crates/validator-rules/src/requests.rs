@@ -70,6 +70,7 @@ impl Validator {
         let phase = self.replica.safety().phase();
         let is_ready = match (purpose, request) {
             (Purpose::Link, _) => true,
+            (_, R::Ballot(_)) if self.replica.safety().is_switching() => true,
             // What these carry proves itself.
             (_, R::Certify(_) | R::Checkpoint | R::Blob(_) | R::Rosters(_) | R::Tenure(_)) => true,
             (_, R::Export(_)) if peer.is_none() => phase == Phase::Voting,

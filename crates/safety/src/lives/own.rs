@@ -21,6 +21,9 @@ use std::ops::Range;
 const STEP: Range<u64> = 1..1 << 28;
 const JUMP: Range<u64> = 1 << 44..1 << 45;
 
+/// The feeds of life 0 are named by the times of its recoveries. Every later life is above those, until the year 2109.
+pub(super) const FIRST_LIFE: u64 = 1 << 42;
+
 /// What the log holds of its own lives.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct LifeState {
@@ -225,7 +228,7 @@ impl Safety {
         if is_lost { Sign::None } else { Sign::OldDisk }
     }
 
-    fn break_descent(&mut self) {
+    pub(super) fn break_descent(&mut self) {
         if self.lives.own.state.descent == Descent::Direct {
             self.lives.own.state.descent = Descent::MustJump;
             self.log_life();
@@ -241,10 +244,14 @@ impl Safety {
     /// Logs a claim to a life above all that it knows of its seat. It makes none if the key has no life left.
     pub fn claim_life(&mut self) {
         assert!(self.has_lineups() && self.life().is_none());
-        let signed_in = Life::try_from(self.position().incarnation).unwrap_or_default();
+        let signed_in = self.position().incarnation.max(FIRST_LIFE);
+        let signed_in = Life::try_from(signed_in).unwrap_or_default();
         let highest = self.latest_life().max(self.floor(self.me)).max(signed_in);
-        let jumps =
-            self.lives.own.state.descent == Descent::MustJump || highest > self.latest_life();
+        let jumps = match self.lives.own.state.descent {
+            Descent::Direct => false,
+            Descent::MustJump => true,
+            Descent::Jumped => highest > self.latest_life(),
+        };
 
         let own = &mut self.lives.own;
         own.entropy = Digest::of(&[&own.entropy.0]);

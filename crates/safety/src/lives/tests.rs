@@ -190,7 +190,7 @@ fn and_only_from_the_life_that_lodged() {
 fn another_stores_claim_ends_the_word_and_a_higher_one_the_claim_too() {
     let mut safety = claiming(Vouched);
     let own = safety.life().unwrap().number();
-    assert!(own < 1 << 28, "it is a step");
+    assert!(own < super::own::FIRST_LIFE + (1 << 28), "it is a step");
     safety.raise_floor(Instant::ZERO, &claim(0, own));
     assert_eq!(safety.life_stage(), Vouched);
     safety.raise_floor(Instant::ZERO, &claim(0, own - 1));

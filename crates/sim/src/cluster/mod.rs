@@ -141,6 +141,10 @@ pub struct Cluster {
     pub(crate) paths: BTreeMap<&'static str, u64>,
     /// Whether each event is told on standard error.
     pub narrates: bool,
+    /// Whether a validator that starts can run version 2, as it can anyway on a network that was founded so.
+    pub allows_lineups: bool,
+    /// Whether every vote to open a roster is lost, which keeps a final one from opening.
+    pub loses_votes_to_open: bool,
 }
 
 impl Cluster {
@@ -190,6 +194,8 @@ impl Cluster {
             inbox: VecDeque::new(),
             paths: BTreeMap::new(),
             narrates: false,
+            allows_lineups: false,
+            loses_votes_to_open: false,
         };
         for validator in cluster.validators() {
             cluster.add_machine(validator);

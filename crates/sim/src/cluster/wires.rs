@@ -3,7 +3,7 @@
 use super::{Action, Cluster, Party};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Millis, ValidatorId, Verified, Verify, decode, encode,
+    Millis, Step, ValidatorId, Verified, Verify, decode, encode,
     wire::{MAX_FRAME, Reply, ReplyFrame, Request, RequestFrame},
 };
 use lantern_validator_rules::{Caller, Connection, Record, Source};
@@ -79,6 +79,10 @@ impl Cluster {
         ask: &RequestFrame,
     ) {
         self.watch_ask(from, ask);
+        let opens = matches!(&ask.request, Request::Ballot(it) if it.statement.step == Step::Open);
+        if opens && self.loses_votes_to_open {
+            return;
+        }
         let action: Box<dyn Fn(Caller) -> Action> = match ask.request {
             Request::Compact(_) => {
                 let frame: Rc<[u8]> = encode(ask).into();

@@ -129,10 +129,19 @@ impl Joining {
         }
     }
 
+    /// Version 2 has just opened. Whatever waited under the old rules starts again under these.
+    pub fn on_switch(&mut self, replica: &Replica, net: &mut Net) {
+        if !replica.is_voting() || replica.safety().is_calling_roll() {
+            self.has_ended = true;
+            net.reload_at_once(replica);
+        }
+    }
+
     /// This follows every input. If that has ended our life, the work that we began as a voter must go, and nothing that is held may leave.
     pub fn reload_if_stopped(&mut self, replica: &Replica, net: &mut Net) {
         if replica.is_voting() {
             self.has_voted = true;
+            self.end_start(replica);
         } else if self.has_voted && !std::mem::replace(&mut self.has_ended, true) {
             net.reload_and_resume_at_once(replica);
         }
@@ -271,9 +280,6 @@ impl Joining {
     fn watch_for_stall(&mut self, replica: &mut Replica, followed: usize) {
         if followed >= replica.network().faults() {
             self.some_followed_at.get_or_insert(replica.now().steady);
-        }
-        if replica.is_voting() {
-            self.end_start(replica);
         }
         let is_in_vain = self.is_stalled(replica) && !self.sees_voters(replica);
         if replica.safety().is_doubting()
