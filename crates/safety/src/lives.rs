@@ -41,7 +41,7 @@ mod switch;
 mod tests;
 
 pub use admission::{Lodging, NotAdopted, ReportQuestion};
-pub use own::{KeptLife, LifeState, Sign};
+pub use own::{KeptLife, LifeState, Sign, Word};
 
 use crate::{Record, Safety, WallTime};
 use lantern_protocol::{Digest, Protocol};

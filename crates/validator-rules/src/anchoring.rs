@@ -179,7 +179,7 @@ impl Anchoring {
             self.standing = Standing::Old;
         }
         // Nor may it cancel an operator's word. A log that the row shows to be old recovers all the same.
-        if let Testimony::Vouched(end, _) = &mut self.testimony
+        if let Testimony::Vouched(end, _) | Testimony::Alone(end) = &mut self.testimony
             && *end == restore.replay.position().index
         {
             *end += 1;

@@ -23,7 +23,7 @@ use lantern_protocol::{
     decode_chunk,
 };
 use lantern_safety::{
-    Cursors, Hasher, Load, LogIndex, MissingBatch, Record, Replay, Setup, WallTime,
+    Cursors, Hasher, Load, LogIndex, MissingBatch, Record, Replay, Setup, WallTime, Word,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -83,9 +83,9 @@ pub struct Restore {
     is_jump_unlisted: bool,
     /// If it doubts its disk: whether its operator trusts that.
     doubt: Option<bool>,
-    /// Under lineups: whether its files show that they are copies, and whether its operator says that the disk has not gone back.
+    /// Under lineups: whether its files show that they are copies, and what its operator says of it.
     pub(super) is_copy: bool,
-    has_word: bool,
+    word: Word,
     /// Whether it restarts on the word of `lantern trust`, with the time and the uptime at that.
     vouched_at: Option<(WallTime, Millis)>,
     /// The machine's uptime when the driver's steady clock read zero.
@@ -137,7 +137,7 @@ impl Restore {
             is_jump_unlisted: false,
             doubt: None,
             is_copy: false,
-            has_word: false,
+            word: Word::None,
             vouched_at: None,
             steady_from: 0,
             follows_break: false,
@@ -380,8 +380,12 @@ impl Restore {
     pub fn consult(&mut self, testimony: Testimony, trusts_disk: bool) -> (Witness, Start) {
         let (witness, start) = Witness::judge(&mut self.replay, testimony);
         let end = self.replay.position().index;
-        self.has_word =
-            trusts_disk || matches!(testimony, Testimony::Vouched(index, _) if index == end);
+        self.word = match testimony {
+            Testimony::Alone(index) if index == end => Word::Alone,
+            Testimony::Vouched(index, _) if index == end => Word::Disk,
+            _ if trusts_disk => Word::Disk,
+            _ => Word::None,
+        };
         self.doubt = (start == Start::Doubt).then_some(trusts_disk);
         self.vouched_at = match (start, testimony) {
             (Start::Restart, Testimony::Vouched(_, (time, uptime))) => {
@@ -415,7 +419,7 @@ impl Restore {
         }
 
         if safety.has_lineups() {
-            safety.judge_life(self.is_copy, self.has_word);
+            safety.judge_life(self.is_copy, self.word);
         }
         if let Some((time, uptime)) = self.vouched_at {
             let age = (self.steady_from + now.steady.0).saturating_sub(uptime);

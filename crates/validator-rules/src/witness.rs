@@ -31,6 +31,8 @@ pub enum Testimony {
     Word(u64),
     /// The same, by `lantern trust` at this time of day and this uptime. That also answers whatever doubt an anchor raises.
     Vouched(u64, (Millis, Millis)),
+    /// The same, and no other process has voted with the key, or will run until this one votes. Only version 2 takes it.
+    Alone(u64),
 }
 
 impl Testimony {
@@ -39,7 +41,7 @@ impl Testimony {
         match self {
             Self::Nothing => false,
             Self::Seen { synced, written } => (synced..=written).contains(&end),
-            Self::Word(index) | Self::Vouched(index, _) => end.index == index,
+            Self::Word(index) | Self::Vouched(index, _) | Self::Alone(index) => end.index == index,
         }
     }
 
@@ -48,7 +50,7 @@ impl Testimony {
         match self {
             Self::Nothing => false,
             Self::Seen { synced, .. } => end < synced,
-            Self::Word(index) | Self::Vouched(index, _) => end.index < index,
+            Self::Word(index) | Self::Vouched(index, _) | Self::Alone(index) => end.index < index,
         }
     }
 }
@@ -82,7 +84,9 @@ impl Witness {
         let (mut start, latest) = match testimony {
             Testimony::Seen { synced, written } if end < synced => (Start::Rollback, written),
             // Two copies of a store could each be given the word, and must not share a life.
-            Testimony::Vouched(index, _) if end.index == index && replay.has_lineups() => {
+            Testimony::Vouched(index, _) | Testimony::Alone(index)
+                if end.index == index && replay.has_lineups() =>
+            {
                 (Start::Doubt, end)
             }
             Testimony::Word(index) | Testimony::Vouched(index, _) if end.index == index => {

@@ -7,6 +7,7 @@
 //! A store's next life is a small *step* above its last. But one that is lost, is a copy, or has met another store's claim *jumps*
 //! far above all that it was shown. So a standby's life outranks every step of the store that it replaced, and that store can pass
 //! it only by jumping in turn. An operator's word that the disk has not gone back counts only if there has been no such jump.
+//! After one it takes the stronger word, that no other process has voted.
 
 use crate::{Instant, LogIndex, Record, Safety, WallTime, recovery::Loss};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -47,13 +48,25 @@ enum Descent {
     Jumped,
 }
 
+/// What its operator has said of a store that it doubts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Word {
+    /// Nothing.
+    #[default]
+    None,
+    /// This disk has not gone back.
+    Disk,
+    /// Nor has any other process voted with the key, and none will run until this one votes.
+    Alone,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Own {
     pub state: LifeState,
     /// The claim that this process has made and that still stands, and the record that holds it.
     claim: Option<(Signed<Life>, LogIndex)>,
-    /// Whether its operator says that the disk has not gone back. That is never logged, since a copy of the log would say it too.
-    has_word: bool,
+    /// This is never logged, since a copy of the log would say it too.
+    word: Word,
     /// Whether records may have been lost since this process last ran on the store.
     is_cut: bool,
     pub entropy: Digest,
@@ -63,7 +76,7 @@ pub(super) struct Own {
 #[derive(Clone, Copy, Debug)]
 pub struct KeptLife {
     claim: Option<Life>,
-    has_word: bool,
+    word: Word,
 }
 
 /// What a position that its key has signed shows.
@@ -86,7 +99,10 @@ impl Safety {
             Phase::Recovering => LifeStage::Lost,
             Phase::Voting => LifeStage::Voting,
             _ if !self.is_doubting() => LifeStage::Restarting,
-            _ if own.has_word && own.state.descent == Descent::Direct => LifeStage::Vouched,
+            _ if own.word == Word::Alone => LifeStage::Vouched,
+            _ if own.word == Word::Disk && own.state.descent == Descent::Direct => {
+                LifeStage::Vouched
+            }
             _ => LifeStage::Doubting,
         }
     }
@@ -153,9 +169,9 @@ impl Safety {
         self.become_lost(loss);
     }
 
-    /// Ends a start, after any [doubt](Self::doubt_disk). `has_word` is its operator's word that the disk has not gone back.
-    pub fn judge_life(&mut self, is_copy: bool, has_word: bool) {
-        self.lives.own.has_word = has_word;
+    /// Ends a start, after any [doubt](Self::doubt_disk).
+    pub fn judge_life(&mut self, is_copy: bool, word: Word) {
+        self.lives.own.word = word;
         if is_copy || self.life_stage() == LifeStage::Lost {
             self.break_descent();
         }
@@ -170,12 +186,10 @@ impl Safety {
 
     /// What [`Self::resume_life`] needs.
     pub fn kept_life(&self) -> KeptLife {
-        let Own {
-            claim, has_word, ..
-        } = &self.lives.own;
+        let Own { claim, word, .. } = &self.lives.own;
         KeptLife {
             claim: claim.as_ref().map(|(claim, _)| claim.statement),
-            has_word: *has_word,
+            word: *word,
         }
     }
 
@@ -184,7 +198,7 @@ impl Safety {
         if self.lives.own.is_cut || self.is_admitted() {
             return;
         }
-        self.lives.own.has_word |= kept.has_word;
+        self.lives.own.word = self.lives.own.word.max(kept.word);
         if kept.claim == Some(self.latest_life()) && !self.is_superseded() {
             self.lives.own.claim = Some((self.sign(self.latest_life()), LogIndex(0)));
         }
@@ -200,6 +214,10 @@ impl Safety {
         }
         self.break_descent();
         let is_higher = life > self.latest_life();
+        if is_higher && self.lives.own.claim.is_some() {
+            // Its survey showed no such claim, so another process may be running.
+            self.lives.own.word = Word::None;
+        }
         if is_higher {
             self.drop_claim();
             self.doubt_life();
@@ -276,7 +294,7 @@ impl Safety {
     pub(super) fn admit_life(&mut self, now: Instant, closed_turn: u64) {
         let own = &mut self.lives.own;
         let (claim, _) = own.claim.take().expect("it has claimed a life");
-        own.has_word = false;
+        own.word = Word::None;
         own.state = LifeState {
             admitted: Some(claim),
             was_anchored: self.wal.is_anchored(),

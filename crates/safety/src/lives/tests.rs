@@ -1,6 +1,6 @@
 //! The counts, among four. `traps/lives.rs` in the simulator plays whole attacks.
 
-use crate::{NotAdopted, ReportQuestion, fixture::*};
+use crate::{NotAdopted, ReportQuestion, Word, fixture::*};
 use lantern_protocol::{
     Life, LineupId, Protocol, ProvedRoster, Roster, Signed, Step,
     wire::{
@@ -34,7 +34,14 @@ fn claiming(stage: LifeStage) -> Safety {
     }
     let mut safety = replay.finish(WallTime(1));
     safety.doubt_disk(false);
-    safety.judge_life(false, stage == Vouched);
+    safety.judge_life(
+        false,
+        if stage == Vouched {
+            Word::Disk
+        } else {
+            Word::None
+        },
+    );
     assert_eq!(safety.life_stage(), stage);
     safety.claim_life();
     assert_eq!(safety.claim(), None, "it is not durable yet");

@@ -277,6 +277,23 @@ fn a_process_outbids_a_twin_that_claimed_and_died() {
     bob_pays(&mut cluster, HONEST);
 }
 
+/// What is left of bug Z1672.
+#[test]
+fn beside_a_dark_validator_that_takes_the_word_that_no_other_process_has_voted() {
+    let mut cluster = of_four();
+    let twin = cluster.add_twin(0);
+    cluster.wipe(twin);
+    cluster.start(twin);
+    assert!(cluster.run_until(5_000, |it| !it.is_voting(0)));
+    [twin, LIAR].into_iter().for_each(|it| cluster.crash(it));
+    waits(&mut cluster, &[0]);
+    cluster.vouch_for_disk(0);
+    waits(&mut cluster, &[0]);
+    cluster.vouch_for_key(0);
+    joins(&mut cluster, 0);
+    bob_pays(&mut cluster, HONEST);
+}
+
 /// Bug Z200.
 #[test]
 fn a_reboot_of_all_needs_no_operator_and_no_grace() {
@@ -327,6 +344,8 @@ fn two_lost_disks_of_four_wait_even_after_a_reboot() {
     [0, 1].into_iter().for_each(|id| reboot(&mut cluster, id));
     waits(&mut cluster, &[0, 1]);
     [0, 1].into_iter().for_each(|id| cluster.vouch_for_disk(id));
+    waits(&mut cluster, &[0, 1]);
+    [0, 1].into_iter().for_each(|id| cluster.vouch_for_key(id));
     waits(&mut cluster, &[0, 1]);
 }
 
