@@ -103,6 +103,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [A payment feed that neither liars nor lost disks can make incomplete](decisions/payment-feed.md) | Ask every validator for the names of payments, and a few for their receipts. | Holds |
 | [One validator supplies a feed's receipts](decisions/one-supplier.md) | The others only check on it, and take short turns. Lookups wait for validators that are behind. | Holds |
 | [A lookup is denied by locks alone](decisions/undecided-lookups.md) | A slot whose frozen lock was tried in vain is undecided, and gets 503. | Holds |
+| [What validators wait for under attack](decisions/waiting-under-attack.md) | Busy rules cause no wait for a vouch, but a long queue does. Senders at an attacker's address wait 10 s. | Holds |
 | [A feed is proved complete by its client](decisions/a-feed-is-proved-by-its-client.md) | The gateway says only that a stretch was pruned, and an SDK follows two gateways. | Holds |
 | [An HTTP server that strangers cannot fill](decisions/http-budgets.md) | Whoever holds the most memory or connections is evicted first. | Holds |
 | [Explaining every slow payment](decisions/explaining-slow-payments.md) | Whose vote came last, and why, with no trust in clocks. | Holds |

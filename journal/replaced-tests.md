@@ -1761,3 +1761,7 @@ No validator or gateway starts on one now, so no test can run one. Clients keep 
 - `a_roster_lets_an_account_thaw…` is now `on_a_network_from_before_lanes_wallets_learn_of_thawing…`. Its roster moves a validator, and no longer raises the version. **So no test on real processes raises one,** until there is a version 2 to open.
 - `an_account_that_can_never_thaw…` moved to `hostile_gateways.rs`. It, `where_no_account_can_thaw_a_recipient…` there, and that test's twin in Python keep their assertions, behind a gateway that hides the roster.
 - The outside check's `-upgrade-from` takes 0.2.0. Its act `roster-version` became `thaw-frozen`, and `D121/too-soon` is gone.
+
+## Waiting for vouches
+
+`a_batch_waits_for_its_vouch_while_the_rules_are_busy…` demanded the wait that [costs a far validator a round trip](decisions/waiting-under-attack.md). `beside_idle_verifying_threads…` demands the same of a long queue. `the_rules_count_as_busy…` went with the measure that it tested.

@@ -58,7 +58,7 @@ These are runs of `solo` at 650,000 a second, on eight cores of a busy machine, 
 | With tags | 7.16, 7.21, 8.14 | 348, 516, 307 | 0.26, 0.31, 0.22 |
 | With tags and `903c7d16` | 7.45, 7.30, 8.32 | 418, 455, 365 | 0.33, 0.30, 0.27 |
 
-**So `903c7d16` showed no gain there.** It was kept for the cause that the counters showed at full size.
+**So `903c7d16` showed no gain there.** It was kept for the cause that the counters showed at full size. [The queue has since replaced it](waiting-under-attack.md).
 
 ## What failed
 - **A wider window.** We first had gateways count a vouch's round trip as the network's delay for every voter, so that a slow one could fall far enough behind. Nine of the gateway's tests failed, five because

@@ -1,11 +1,11 @@
-//! How much of their time some threads have lately had to spare.
+//! How much of their time the verifying threads have lately had to spare.
 //!
 //! That decides whether a batch which may wait for its vouch does so. To wait saves most of its cost, and delays its vote by
 //! up to its gateway's round trip. So the further the gateway, the less slack there must be. A thread that is kept off its
 //! core counts as busy, so stolen time has the same effect as load.
 //!
-//! The verifying threads are measured, and so is the rules' thread, whose cores they compete for. Either may be short. While the
-//! rules are behind, verifying is [held back](crate::verify_ahead), so its threads alone would seem idle beside any queue.
+//! While the rules are behind, verifying is [held back](crate::verify_ahead), so its threads seem idle beside any queue. That case is
+//! judged by the queue itself. Rules that are busy and keep up are no reason to wait: a far vote would only come a round trip later.
 
 use parking_lot::Mutex;
 use std::time::{Duration, Instant};
@@ -15,6 +15,11 @@ const MEMORY: Duration = Duration::from_millis(100);
 
 /// A batch from next door waits once under half of the time is spare, and one from this far away once under a quarter is.
 const FAR: Duration = Duration::from_millis(50);
+
+/// Whether gateways' messages `queue` here for longer than a wait for a vouch would add, if their gateway is this `round_trip` away.
+pub(crate) fn is_queue_long(queue: Duration, round_trip: Duration) -> bool {
+    queue > round_trip.max(FAR)
+}
 
 pub(crate) struct Slack(Mutex<State>);
 

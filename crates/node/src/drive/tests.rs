@@ -53,31 +53,6 @@ fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -
     }
 }
 
-#[test]
-fn the_rules_count_as_busy_during_their_work_and_not_after() {
-    let (hub, links) = (Arc::new(hub()), Links::new());
-    let folder = tempfile::TempDir::new().unwrap();
-    let mut driver = driver(&hub, &links, &folder);
-    let is_short_after = |hub: &Hub, hours: u64| {
-        let later = Instant::now() + Duration::from_secs(3_600 * hours);
-        hub.rules_slack.is_short(later, Duration::ZERO)
-    };
-
-    let (tell, told) = std::sync::mpsc::channel();
-    let inside = hub.clone();
-    let look = Work::Inspect(Box::new(move |_| {
-        tell.send(is_short_after(&inside, 1)).unwrap()
-    }));
-    hub.verified.push_first(Lane::OWN, Duration::ZERO, look);
-    assert!(driver.turn().is_continue());
-    assert_eq!(told.try_recv(), Ok(true));
-    assert!(!is_short_after(&hub, 2));
-
-    driver.writer.finish();
-    driver.jobs.finish();
-    driver.pruner.finish();
-}
-
 /// All work comes in by the first queue, so that one must hear of what each later step has cost.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {

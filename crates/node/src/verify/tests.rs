@@ -673,13 +673,16 @@ fn a_batch_waits_for_its_vouch_only_with_its_listed_gateways_leave_and_no_slack(
     }
 }
 
+/// Bug Z3503.
 #[test]
-fn a_batch_waits_for_its_vouch_while_the_rules_are_busy_and_the_verifying_threads_are_not() {
-    let (hub, gateway) = listed();
-    let later = Instant::now() + Duration::from_secs(3_600);
-    hub.rules_slack.begin(Instant::now(), 1);
-    assert!(hub.rules_slack.is_short(later, PATIENCE));
+fn beside_idle_verifying_threads_a_batch_waits_for_its_vouch_only_if_the_queue_is_longer() {
+    let ms = Duration::from_millis;
+    let cases = [(30, 0), (100, 0), (100, 220), (300, 220)];
+    let waits = cases.map(|(queue, round_trip)| is_queue_long(ms(queue), ms(round_trip)));
+    assert_eq!(waits, [false, true, false, true]);
 
+    let (hub, gateway) = listed();
+    (hub.verify_ahead.add(0, 0, Instant::now() - PATIENCE)).count();
     let [batch, vouch] = forgery(&hub, 7, 2);
     send(&hub, &gateway, may_wait(7));
     send(&hub, &gateway, batch);

@@ -295,3 +295,33 @@ fn after_an_outage_an_honest_stranger_is_soon_served_again() {
         refusal(&mut cluster).is_none()
     }));
 }
+
+/// Why the lab's abandoned transfers take 11 s beside `--abuse direct`: their senders share its address, and get no vote.
+#[test]
+fn a_flood_of_freezes_bars_its_own_address_for_ten_seconds_and_no_other() {
+    const FROZEN: usize = 200;
+    let mut cluster = Cluster::new(Founding::new(4, &[100; FROZEN + 2], Parameters::default()));
+    let founding = cluster.founding.clone();
+    let pay = |senders: Range<usize>, amount| {
+        Vec::from_iter(senders.map(|sender| founding.transfer(sender, 0, sender, amount)))
+    };
+    for (voters, amount) in [([0, 1], 1), ([2, 3], 2)] {
+        let batch = cluster.batch(&pay(0..FROZEN, amount));
+        cluster.tell(cluster.client(), voters, Request::Vote(batch));
+    }
+    cluster.fall_behind(0, 5);
+    cluster.run(1_000);
+
+    let (began, other) = (cluster.now(), cluster.add_client());
+    let apart = cluster.batch(&pay(FROZEN..FROZEN + 1, 1));
+    cluster.tell(other, [0], Request::Vote(apart));
+    assert!(cluster.run_until(2_000, |it| it.account(0, FROZEN).next == 1));
+
+    let beside = pay(FROZEN + 1..FROZEN + 2, 1);
+    while cluster.vote(0, &cluster.batch(&beside)).is_err() {
+        assert!(cluster.now() < began + 10_000, "the bar never ends");
+        cluster.run(100);
+    }
+    assert!(cluster.now() > began + 8_000);
+    assert!(cluster.run_until(2_000, |it| it.account(0, FROZEN + 1).next == 1));
+}
