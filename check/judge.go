@@ -279,6 +279,17 @@ func (c *Case) withQuorum(begin, end Time) Time {
 	return timeWhile(c.States, begin, end, State.hasQuorum)
 }
 
+// withService is withQuorum, less the time in which the merchant service was itself down or paused.
+func (c *Case) withService(begin, end Time) Time {
+	sum := c.withQuorum(begin, end)
+	for _, f := range c.Faults {
+		if from, until := max(begin, f.At), min(end, f.Until); f.Node == merchant && from < until {
+			sum -= c.withQuorum(from, until)
+		}
+	}
+	return sum
+}
+
 // fault finds a fault of a node that began between two times, and for which which holds.
 func (c *Case) fault(node string, begin, end Time, which func(Fault) bool) *Fault {
 	i := slices.IndexFunc(c.Faults, func(f Fault) bool { return f.Node == node && begin <= f.Until && f.At <= end && which(f) })

@@ -195,8 +195,6 @@ impl Gateway {
             return self.miss(format!("HTTP {status}"));
         };
         let retry = problem.retry.then(|| problem.retry_after_ms.unwrap_or(0));
-        let retry =
-            retry.filter(|&ms| ms < TOO_LONG_TO_WAIT_MS || status == StatusCode::TOO_MANY_REQUESTS);
         let code = if status.is_server_error() {
             Code::Unavailable
         } else {
@@ -266,7 +264,9 @@ impl Gateway {
             code: Some(code),
             detail: format!("it says {detail:?}"),
         };
-        let retry = retry_after_ms.map(|ms| Duration::from_millis(ms.into()));
+        let retry =
+            retry_after_ms.filter(|&ms| ms < TOO_LONG_TO_WAIT_MS || code == Code::Overloaded);
+        let retry = retry.map(|ms| Duration::from_millis(ms.into()));
         Miss {
             hint,
             retry,

@@ -99,7 +99,7 @@ impl Wallet {
             .await?;
 
         let checked = synced.as_ref().map(|synced| synced.settled);
-        let credited = self.prepare_to_sign(&new, synced).await?;
+        let (credited, settled) = self.prepare_to_sign(&new, synced).await?;
 
         let sealer = match self.key.as_ref().filter(|_| !new.is_empty()) {
             Some(key) => key.sealer(|| self.client.time_left()).await?,
@@ -134,7 +134,7 @@ impl Wallet {
             afford(&network, credited, tally, needed)?;
             let first = tally.next;
             if needed > 0 {
-                books.begin_signing(first)?;
+                books.begin_signing(first, settled)?;
             }
             if is_in_order {
                 let mut next = first;
@@ -172,15 +172,16 @@ impl Wallet {
         .await
     }
 
-    /// Makes the checks of `new` payments that need the network, and returns what the account has been credited.
+    /// Makes the checks of `new` payments that need the network, and returns what the account has been credited, and its
+    /// first slot that has not settled.
     async fn prepare_to_sign(
         &self,
         new: &[Payment],
         synced: Option<Synced>,
-    ) -> Result<u128, Error> {
+    ) -> Result<(u128, u64), Error> {
         // A repeat needs neither the network nor the key.
         let Some(first) = new.first() else {
-            return Ok(0);
+            return Ok((0, 0));
         };
         let syncing = async {
             match synced.or(self.recent().await?) {
@@ -197,7 +198,7 @@ impl Wallet {
         };
         self.vet_references(new, synced.tally.next).await?;
         self.check_wanted(first.amount).await?;
-        Ok(synced.credited)
+        Ok((synced.credited, synced.settled))
     }
 
     /// The first slot that the caller's word does not cover.
