@@ -1765,3 +1765,6 @@ No validator or gateway starts on one now, so no test can run one. Clients keep 
 ## Waiting for vouches
 
 `a_batch_waits_for_its_vouch_while_the_rules_are_busy…` demanded the wait that [costs a far validator a round trip](decisions/waiting-under-attack.md). `beside_idle_verifying_threads…` demands the same of a long queue. `the_rules_count_as_busy…` went with the measure that it tested.
+## With the fix of Z3004
+
+- The outside check's `D68/unanswered` allowed a request to the merchant service 120 s with a quorum. It still fails then, and also after 30 s with a quorum and a running service.

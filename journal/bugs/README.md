@@ -892,3 +892,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3107](Z3107-few-connections.md) | 3 | With few connections allowed, requests hang for 15 s and fail | Partly fixed |
 | [Z3115](Z3115-proxies-takes-no-range.md) | 3 | `proxies` takes no range | Fixed |
 | [Z3204](Z3204-a-slow-anchor-looks-like-a-disk.md) | 3 | A slow anchor is reported as a slow disk | Partly fixed |
+| [Z3003](Z3003-a-new-payment-is-held-back.md) | 2 | One interrupted payment makes the wallet hold back the next | Fixed |
+| [Z3004](Z3004-a-treasury-waits-out-its-timeout.md) | 3 | Beside a dark validator, a restarted treasury refuses payouts for over 30 s | Fixed |
+| [Z3404](Z3404-two-devices-take-one-receipt.md) | 2 | Two devices are both told "Paid", for one transfer | Partly fixed |

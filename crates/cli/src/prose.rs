@@ -1,8 +1,9 @@
 //! How the protocol's things are put to people.
 
 use jiff::Timestamp;
+use lantern_client::names_nothing;
 use lantern_client::{Hold, format_money};
-use lantern_protocol::{Equivocation, Network, Receipt, Reference, Transfer};
+use lantern_protocol::{Equivocation, Network, Receipt, Transfer};
 
 pub fn amount(network: &Network, units: impl Into<u128>) -> String {
     format_money(units, network)
@@ -17,7 +18,7 @@ pub fn time(seconds: u64) -> String {
 
 /// " for" and the reference, if there is one.
 pub fn purpose(transfer: &Transfer) -> String {
-    if transfer.reference == Reference::default() {
+    if names_nothing(transfer.reference) {
         String::new()
     } else {
         format!(" for {}", transfer.reference)

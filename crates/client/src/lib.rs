@@ -20,6 +20,7 @@ pub use client::{
 };
 pub use error::{Error, Hint};
 pub use lantern_short as short;
+pub use lantern_wallet_rules::names_nothing;
 pub use lantern_wallet_rules::{Condition, Hold};
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;

@@ -125,7 +125,7 @@ impl PaymentLink {
             .try_for_each(|claim| claim.check_form(network))?;
 
         let reference = parameter(&parameters, "reference")?;
-        if reference == Some(Reference::default()) {
+        if reference.is_some_and(crate::names_nothing) {
             return Err(LinkError::ZeroReference);
         }
 

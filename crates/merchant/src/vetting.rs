@@ -8,6 +8,7 @@ use crate::{
     records::check_text,
 };
 use futures_util::{StreamExt as _, stream};
+use lantern_client::names_nothing;
 use lantern_protocol::{Address, Reference};
 use std::{
     collections::{HashMap, HashSet},
@@ -205,7 +206,7 @@ impl Merchant {
 
         // Every transfer that this service signs must have a reference, since one without is taken
         // to have been made by hand.
-        if payout.reference == Reference::default() {
+        if names_nothing(payout.reference) {
             return Err(invalid(
                 "a `reference` cannot be all zeros, so leave it out",
             ));

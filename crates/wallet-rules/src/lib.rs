@@ -25,7 +25,9 @@ pub use gateways::gateway_rank;
 pub use health::COPY_AFTER;
 pub use health::{Condition, DETOUR, Health, Outlook, PULSE_INTERVAL, until_next_pulse};
 pub use known::Known;
-pub use paid::{Asked, Contents, Earlier, Likeness, order_key, order_of, stamp};
+pub use paid::{
+    Asked, Contents, Earlier, Likeness, contents, names_nothing, nonce, order_key, order_of, stamp,
+};
 pub use route::{Choices, Move, Route, Setback};
 pub use row::{Row, slots_used};
 pub use thaw::{Step, Wish};

@@ -84,11 +84,29 @@ impl Asked<'_> {
 
 fn unstamped(transfer: &Transfer, stamp: Option<Reference>) -> Contents {
     let reference = Some(transfer.reference).filter(|it| Some(*it) != stamp);
-    (
-        transfer.recipient,
-        transfer.amount,
-        reference.unwrap_or_default(),
-    )
+    let reference = reference
+        .filter(|it| !names_nothing(*it))
+        .unwrap_or_default();
+    (transfer.recipient, transfer.amount, reference)
+}
+
+/// What `transfer` pays, with zeros for a [`nonce`].
+pub fn contents(transfer: &Transfer) -> Contents {
+    unstamped(transfer, None)
+}
+
+const NONCE: [u8; 8] = *b"lp/nonce";
+
+/// What a wallet signs for a payment with no key and no reference. Two devices would otherwise sign the same bytes, and
+/// both take one receipt for their own.
+pub fn nonce(random: [u8; 8]) -> Reference {
+    let bytes = [NONCE, random].concat();
+    Reference(bytes.try_into().expect("a reference has 16 bytes"))
+}
+
+/// Whether `reference` names nothing: it is zeros, or a [`nonce`].
+pub fn names_nothing(reference: Reference) -> bool {
+    reference == Reference::default() || reference.0.starts_with(&NONCE)
 }
 
 /// The reference by which any copy of a wallet knows the payment of `key`.
@@ -101,9 +119,9 @@ pub fn stamp(sender: Address, key: &str) -> Reference {
     )
 }
 
-/// The key under which a link for one order is paid. A reference of zeros names no order.
+/// The key under which a link for one order is paid. A reference that [`names_nothing`] has no key.
 pub fn order_key((recipient, amount, reference): Contents) -> Option<String> {
-    (reference != Reference::default()).then(|| format!("link/{recipient}/{reference}/{amount}"))
+    (!names_nothing(reference)).then(|| format!("link/{recipient}/{reference}/{amount}"))
 }
 
 /// The order that has this [key](order_key), if one does.

@@ -287,6 +287,8 @@ fn likenesses() -> Vec<Value> {
         case("another id's stamp", ask(plain, Some("bill")), theirs(stamped, None), Other),
         case("an id that was signed with no stamp", rent, own(plain, Some("rent")), Same),
         case("another device may not stamp", rent, theirs(plain, None), Alike),
+        case("an id may be a payment that has only a nonce", rent, theirs(Transfer { reference: nonce([7; 8]), ..plain }, None), Alike),
+        case("so may a payment with no key", ask(plain, None), theirs(Transfer { reference: nonce([7; 8]), ..plain }, None), Alike),
         case("with no key, each is new", ask(billed, None), own(billed, None), Other),
         case("with no key, it may be a link that this wallet paid", ask(billed, None), own(billed, link), Alike),
         case("with no key, it may be what another device has paid since it was signed", ask(plain, None), theirs(plain, None), Alike),

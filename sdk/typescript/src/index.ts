@@ -24,7 +24,7 @@ export { fetchShortKeys, shorten, type ShortenOptions } from "./shorten.ts";
 export { webCryptoSigner, type OutsideSigner } from "./signing.ts";
 export type { Comparison, Statement } from "./statement.ts";
 export { Till, type Sale } from "./till.ts";
-export { NO_REFERENCE, signTransfer, transferId, verifyTransfer } from "./transfer.ts";
+export { NO_REFERENCE, referenceOf, signTransfer, transferId, verifyTransfer } from "./transfer.ts";
 export type { Equivocation, SignedTransfer, Slot, Transfer } from "./transfer.ts";
 export type { Pause, Sent } from "./view.ts";
 export { Wallet, type Payment } from "./wallet.ts";

@@ -8,7 +8,7 @@ import type { Hex } from "./bytes.ts";
 import { LanternError } from "./errors.ts";
 import type { Network } from "./network.ts";
 import { checkClaimForm, type ShopClaim } from "./shop.ts";
-import { NO_REFERENCE } from "./transfer.ts";
+import { NO_REFERENCE, referenceOf } from "./transfer.ts";
 
 export interface Link {
   recipient: Address;
@@ -94,7 +94,8 @@ export function formatLink(network: Network, link: Link): string {
 /** A reference of zeros names no order, so its link would be paid each time that it was opened. */
 function checkReference(reference?: Hex): void {
   const message = "A payment link's reference cannot be all zeros. Ask the shop for another link.";
-  if (reference === NO_REFERENCE) throw new LanternError("link", { message });
+  if (reference !== undefined && referenceOf({ reference }) === NO_REFERENCE)
+    throw new LanternError("link", { message });
 }
 
 export function hasExpired({ expires }: Link): boolean {

@@ -8,7 +8,7 @@ import { LanternError } from "./errors.ts";
 import type { Outbox } from "./outbox.ts";
 import { Known } from "./rules.ts";
 import type { Statement } from "./statement.ts";
-import { NO_REFERENCE, type Transfer } from "./transfer.ts";
+import { NO_REFERENCE, referenceOf, type Transfer } from "./transfer.ts";
 import type { Sent, View } from "./view.ts";
 
 export const MAY_BE_HELD =
@@ -28,7 +28,7 @@ export type Asked = Contents & { again?: boolean };
 export const isOrder = ({ reference, again }: Asked): boolean => reference !== NO_REFERENCE && !again;
 
 export const looksTheSame = (a: Contents, b: Contents): boolean =>
-  a.recipient === b.recipient && a.amount === b.amount && a.reference === b.reference;
+  a.recipient === b.recipient && a.amount === b.amount && referenceOf(a) === referenceOf(b);
 
 /** Whether it is proved that a transfer never moves money. */
 export const isDead = (sent: Sent): sent is Sent & { state: "beaten" | "cancelled" } =>
@@ -66,8 +66,8 @@ export class Payments {
    * a later slot. Every copy signs the same call-off, so not even one of those rules that out. This sends nothing.
    */
   async review(client: Client, ended: Sent): Promise<Sent> {
-    const { sequence, reference } = ended.transfer;
-    if (!isDead(ended) || reference === NO_REFERENCE) return ended;
+    const { sequence } = ended.transfer;
+    if (!isDead(ended) || referenceOf(ended.transfer) === NO_REFERENCE) return ended;
     const hasAll = await this.#view
       .read(client)
       .then((balance) => this.#view.recallAll(client, balance, sequence))
@@ -81,7 +81,7 @@ export class Payments {
 
   /** `sent`, with what that review would say if nothing has happened since the last read. It needs no network. */
   async withOrder(sent: Sent): Promise<Sent> {
-    if (!isDead(sent) || sent.transfer.reference === NO_REFERENCE) return sent;
+    if (!isDead(sent) || referenceOf(sent.transfer) === NO_REFERENCE) return sent;
     const instead = await this.#instead(sent.transfer);
     return instead ? { ...sent, order: instead === "unsure" ? instead : "paid" } : sent;
   }

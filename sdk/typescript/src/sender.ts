@@ -11,7 +11,7 @@ import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
 import { PATIENCE_MS, type Rules, type Step, type Wish } from "./rules.ts";
 import { UNSIGNED, type Signatures } from "./signatures.ts";
-import { isSame, NO_REFERENCE, type SignedTransfer, type Transfer } from "./transfer.ts";
+import { isSame, NO_REFERENCE, referenceOf, type SignedTransfer, type Transfer } from "./transfer.ts";
 import { outcome, type Sent, type View } from "./view.ts";
 import { askShop, UNWANTED, type Shop } from "./wanted.ts";
 
@@ -118,7 +118,7 @@ export class Sender {
   ): Promise<Sent> {
     this.#key.name(transfer);
     // Another copy may since have closed an order's lane, and paid it in the next with its user's consent.
-    const mustRead = !isNew && transfer.reference !== NO_REFERENCE;
+    const mustRead = !isNew && referenceOf(transfer) !== NO_REFERENCE;
     for (let hasRead = false; ; hasRead = true) {
       const [sent] = (await this.#view.states([transfer])) as [Sent];
       if (sent.state !== "pending" && sent.state !== "unproved") return sent;

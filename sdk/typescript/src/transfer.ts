@@ -1,6 +1,6 @@
 // Transfers, and the proof that a sender signed two for one slot.
 
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { addressBytes, type Address } from "./address.ts";
 import { decimal, hex, join, u64, type Decimal, type Hex } from "./bytes.ts";
 import { hash, isSigned, isWeak, underDomain } from "./crypto.ts";
@@ -12,6 +12,15 @@ const DOMAIN = "lantern/transfer";
 
 /** The reference of a transfer that pays for no particular order. */
 export const NO_REFERENCE: Hex = "00".repeat(16);
+/** How a nonce begins: `lp/nonce`. */
+const NONCE = "6c702f6e6f6e6365";
+
+/** What is signed in place of no reference. Two devices would otherwise sign the same bytes, and both take one receipt. */
+export const newNonce = (): Hex => NONCE + bytesToHex(randomBytes(8));
+
+/** What `transfer` is for. That is `NO_REFERENCE` if it has only a nonce. */
+export const referenceOf = ({ reference }: Pick<Transfer, "reference">): Hex =>
+  reference.startsWith(NONCE) ? NO_REFERENCE : reference;
 
 /** A place in an account's order. At most one transfer is ever certified for it. */
 export interface Slot {

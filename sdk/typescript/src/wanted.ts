@@ -8,7 +8,7 @@ import { hasCode, LanternError } from "./errors.ts";
 import { parseLink } from "./link.ts";
 import { askInvoiceAt, checkShop, whyUnwanted, type Unwanted } from "./shop.ts";
 import { within } from "./time.ts";
-import { NO_REFERENCE, type Transfer } from "./transfer.ts";
+import { NO_REFERENCE, referenceOf, type Transfer } from "./transfer.ts";
 
 /** The shop to ask about a payment. */
 export interface Shop {
@@ -35,7 +35,7 @@ export function askShop(
   const ask = async () => {
     const signed = link === undefined ? undefined : parseLink(client.network, link);
     // A link with no amount, such as a deposit's, is for no invoice.
-    const isInvoice = reference !== NO_REFERENCE && (!signed || signed.amount !== undefined);
+    const isInvoice = referenceOf({ reference }) !== NO_REFERENCE && (!signed || signed.amount !== undefined);
     const [, invoice] = await Promise.all([
       signed && checkShop(client.network, signed),
       isInvoice ? askInvoiceAt(origin, reference) : undefined,

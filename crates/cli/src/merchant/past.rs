@@ -4,7 +4,8 @@
 
 use anyhow::{Result, bail};
 use lantern_client::Client;
-use lantern_protocol::{Address, Reference, Slot};
+use lantern_client::names_nothing;
+use lantern_protocol::{Address, Slot};
 
 /// The most receipts that are fetched. Each shows a whole run.
 const MOST_RECEIPTS: usize = 64;
@@ -19,7 +20,7 @@ pub async fn may_have_paid_out(client: &Client, sender: Address, mut next: u64) 
             break;
         };
         let mut run = receipt.inclusion.transfers();
-        if run.any(|transfer| transfer.reference != Reference::default()) {
+        if run.any(|transfer| !names_nothing(transfer.reference)) {
             return Ok(true);
         }
         next = sequence.saturating_sub(receipt.inclusion.offset().into());

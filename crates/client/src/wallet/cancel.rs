@@ -10,8 +10,8 @@ use super::{
     till::now,
 };
 use crate::{Error, Hint, client::OnContest};
-use lantern_protocol::{Receipt, Reference, SignedTransfer, Transfer, Verified};
-use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish, call_off_of};
+use lantern_protocol::{Receipt, SignedTransfer, Transfer, Verified};
+use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish, call_off_of, names_nothing};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -73,7 +73,7 @@ impl Wallet {
             Err(void @ Error::Void(_)) => Err(void),
             outcome => return outcome.map(Cancellation::Paid).map_err(undecided_yet),
         };
-        if key.is_none() && transfer.reference == Reference::default() {
+        if key.is_none() && names_nothing(transfer.reference) {
             return unpaid;
         }
 

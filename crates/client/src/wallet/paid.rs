@@ -4,7 +4,7 @@
 use super::{Payment, Sent, outbox::Transaction};
 use crate::Error;
 use lantern_protocol::{Address, Reference, Transfer};
-use lantern_wallet_rules::{Asked, Contents, Earlier, Likeness, order_key, stamp};
+use lantern_wallet_rules::{Asked, Contents, Earlier, Likeness, contents, order_key, stamp};
 use std::{
     collections::{HashMap, VecDeque},
     ops::RangeInclusive,
@@ -121,10 +121,9 @@ impl Unnamed {
         for (index, Earlier { transfer, .. }) in all.iter().enumerate().filter(|it| !it.1.is_dead) {
             unnamed.by_reference.insert(transfer.reference, index);
             if among.contains(&transfer.sequence) {
-                let contents = (transfer.recipient, transfer.amount, transfer.reference);
                 unnamed
                     .by_contents
-                    .entry(contents)
+                    .entry(contents(transfer))
                     .or_default()
                     .push_back(index);
             }

@@ -23,7 +23,7 @@ use futures_util::future::{join_all, maybe_done};
 use lantern_protocol::{
     MAX_RUN, Receipt, SignedTransfer, Slot, Transfer, Verified, Verify as _, api::Code,
 };
-use lantern_wallet_rules::{Asked, Contents, Likeness, Sending, Till, Wish};
+use lantern_wallet_rules::{Asked, Likeness, Sending, Till, Wish, contents};
 use std::{
     collections::HashSet,
     future,
@@ -719,8 +719,4 @@ fn is_at_home(books: &Transaction<'_>, run: &Run) -> Result<bool, Error> {
     let (undecided, _) = books.doubts()?;
     let before = undecided..run.lead.signed.transfer.sequence;
     Ok(books.own(before.clone())? == before.end.saturating_sub(before.start))
-}
-
-fn contents(transfer: &Transfer) -> Contents {
-    (transfer.recipient, transfer.amount, transfer.reference)
 }

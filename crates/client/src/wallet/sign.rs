@@ -15,7 +15,7 @@ use super::{
 use crate::{Error, Hint, format_money};
 use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{Address, MAX_RUN, Network, SignedTransfer, Transfer};
-use lantern_wallet_rules::order_of;
+use lantern_wallet_rules::{names_nothing, nonce, order_of};
 use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
 
 /// How many recipients are read at once, to see that their accounts are open.
@@ -145,7 +145,15 @@ impl Wallet {
 
             let mut sign = |payment: &Payment| {
                 let key = key.as_ref().ok_or(Error::Locked)?;
-                let signed = key.to_store(&network, payment.transfer(asker.sender, tally.next));
+                let mut transfer = payment.transfer(asker.sender, tally.next);
+                // Copies that buy the same depth at once must sign the same bytes, and no key has a stake's address.
+                if payment.key.is_none()
+                    && names_nothing(payment.reference)
+                    && payment.recipient.is_point()
+                {
+                    transfer.reference = nonce(lantern_protocol::entropy::fresh());
+                }
+                let signed = key.to_store(&network, transfer);
                 books.insert(payment.key.as_deref(), &signed)?;
                 (sealer.iter()).try_for_each(|it| it.seal(&books, &network, &signed.transfer))?;
                 (till.iter())

@@ -11,7 +11,9 @@ use super::{
 };
 use crate::{Error, UnpaidRows};
 use lantern_protocol::{Address, Reference};
-use lantern_wallet_rules::{Asked, Earlier, Likeness, calls_off, order_of, stamp};
+use lantern_wallet_rules::{
+    Asked, Earlier, Likeness, calls_off, contents, names_nothing, order_of, stamp,
+};
 use std::collections::{HashMap, HashSet};
 
 const PAYOUT: &str = "payout/";
@@ -221,8 +223,8 @@ pub(super) fn check_renamed(
         // With no stamp to go by, a review has matched the list with its own transfers, and with those that have no id.
         let has_another_id =
             (key.as_ref()).is_some_and(|key| order_of(key).is_none() && !listed.contains(key));
-        (it.reference != Reference::default() && stamped.contains(&(it.recipient, it.amount)))
-            || (has_another_id && others.contains(&(it.recipient, it.amount, it.reference)))
+        (!names_nothing(it.reference) && stamped.contains(&(it.recipient, it.amount)))
+            || (has_another_id && others.contains(&contents(it)))
     };
     (books.signed_elsewhere(slots)?.iter())
         .rfind(|it| !it.is_dead && may_stand_in(it) && !is_ours(it))
@@ -261,7 +263,7 @@ fn paid_elsewhere(
     let unnamed = books.unnamed(0..i64::MAX as u64)?;
     let live = unnamed
         .iter()
-        .filter(|it| !it.is_dead && it.transfer.reference != Reference::default());
+        .filter(|it| !it.is_dead && !names_nothing(it.transfer.reference));
     let live = live.map(|it| it.transfer);
     let paid: HashSet<_> = live.clone().map(|it| (it.recipient, it.amount)).collect();
     let index = (payments.iter()).position(|it| paid.contains(&(it.recipient, it.amount)));

@@ -224,3 +224,18 @@ async fn a_gateway_that_is_left_alone_is_not_given_the_cursor_of_one_that_was_dr
     let asked = ["cursor=oldest", "cursor=oldest", "cursor=own"];
     assert_eq!(fake.ledger().subscriptions, asked);
 }
+
+/// Bug Z3004.
+#[tokio::test]
+async fn a_run_does_not_wait_for_receipts_that_only_an_absent_validator_may_keep() {
+    let fake = Fake::new();
+    let run = [0, 1].map(|sequence| signed(&fake, sequence, 5));
+    let client = fake.client(&[Honest]).await;
+    client.pay_all(&run, drop).await.unwrap();
+    fake.ledger().forgets_votes = true;
+    let outcome = client.pay_all(&run, drop).await;
+    assert!(
+        matches!(outcome, Err(Error::Pending(hint)) if hint.code == Some(Code::ReceiptExpired))
+    );
+    assert_eq!(fake.ledger().seen.len(), 4, "it was sent again");
+}

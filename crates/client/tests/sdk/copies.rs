@@ -4,7 +4,7 @@ use crate::{
     fake::{Manner::*, RESERVE},
     wallet::{Scene, payment, run_for},
 };
-use lantern_client::{Error, Payment, Wallet};
+use lantern_client::{Error, Fate, Payment, Wallet};
 use lantern_protocol::{MAX_RUN, Transfer};
 use std::collections::BTreeMap;
 
@@ -535,4 +535,42 @@ async fn wherever_a_restored_wallet_dies_transfers_that_are_shown_once_do_not_we
             break;
         }
     }
+}
+
+/// Bug Z3404. Each copy signs before either sends.
+#[tokio::test]
+async fn two_copies_do_not_take_one_receipt_for_two_payments() {
+    let scene = Scene::new();
+    let (one, (other, _folder)) = (scene.open(&[Honest]).await, scene.restore().await);
+    let plain = Payment {
+        key: None,
+        ..payment(300, "")
+    };
+    for wallet in [&one, &other] {
+        wallet.sign(std::slice::from_ref(&plain)).await.unwrap();
+    }
+    let mut fates = Vec::new();
+    for wallet in [&one, &other] {
+        wallet.finish().await.unwrap();
+        fates.push(wallet.sent(1).await.unwrap()[0].fate);
+    }
+    assert_eq!(fates, [Fate::Confirmed, Fate::Beaten]);
+}
+
+/// Bug Z3003.
+#[tokio::test]
+async fn an_interrupted_payment_whose_receipt_is_pruned_holds_back_no_other() {
+    let scene = Scene::new();
+    let plain = |amount| Payment {
+        key: None,
+        ..payment(amount, "")
+    };
+    let wallet = scene.open(&[Honest]).await;
+    let lost = wallet.sign(&[plain(100)]).await.unwrap()[0].transfer;
+    scene.fake.ledger().settled.insert(lost.slot(), lost);
+    scene.fake.ledger().pruned = true;
+    scene.fake.ledger().forgets_votes = true;
+
+    let receipt = scene.open(&[Honest]).await.pay(plain(200)).await.unwrap();
+    assert_eq!(receipt.transfer().sequence, 1);
 }

@@ -110,6 +110,8 @@ pub struct Ledger {
     pub reads_left: Option<usize>,
     /// Whether receipts can no longer be fetched.
     pub pruned: bool,
+    /// Whether a settled transfer that is sent again gets no receipt either, beside a silent validator.
+    pub forgets_votes: bool,
     /// Whether requests for receipts get no answer.
     pub receipts_hang: bool,
     /// Every transfer that any gateway was ever sent.
@@ -296,6 +298,9 @@ impl Fake {
         ledger.seen.push(transfer);
         for rival in std::mem::take(&mut ledger.rivals) {
             ledger.settled.insert(rival.slot(), rival);
+        }
+        if ledger.forgets_votes && ledger.settled.contains_key(&transfer.slot()) {
+            return Err(Code::ReceiptExpired);
         }
         if ledger.allowance == Some(0) {
             if !ledger.withheld.contains(&transfer) {
@@ -502,7 +507,7 @@ async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response
             let refused = |problem: Box<Problem>| Outcome::Unconfirmed {
                 slots: vec![signed.transfer.slot()],
                 code: problem.code,
-                retry_after_ms: None,
+                retry_after_ms: (problem.code == Code::ReceiptExpired).then_some(30_000),
             };
             let outcome = fake
                 .submit_signed(signed)

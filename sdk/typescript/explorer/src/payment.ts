@@ -2,7 +2,7 @@
 
 import { hex } from "../../src/bytes.ts";
 import { firstOf, laneOf, upkeepOf } from "../../src/lane.ts";
-import { NO_REFERENCE, transferId, type Slot } from "../../src/transfer.ts";
+import { NO_REFERENCE, referenceOf, transferId, type Slot } from "../../src/transfer.ts";
 import { button, card, facts, h, money, saveReceipt, title } from "../../wallet/src/dom.ts";
 import { liveList, refreshers } from "./live.ts";
 import { addressLink, moment, UPKEEP, type Site } from "./parts.ts";
@@ -31,7 +31,7 @@ export async function paymentPage({ network, indexer }: Site, wanted: string | S
       From: addressLink(transfer.sender),
       To: addressLink(transfer.recipient),
       Reference:
-        transfer.reference !== NO_REFERENCE &&
+        referenceOf(transfer) !== NO_REFERENCE &&
         h("a", { href: `#/reference/${transfer.reference}` }, h("code", {}, transfer.reference)),
       Sequence: h("span", {}, `${transfer.sequence}`, place),
       Issued: h(

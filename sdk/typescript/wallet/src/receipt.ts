@@ -1,6 +1,6 @@
 // One payment, with its receipt if it has one.
 
-import { NO_REFERENCE, transferId, upkeepOf } from "../../src/index.ts";
+import { NO_REFERENCE, referenceOf, transferId, upkeepOf } from "../../src/index.ts";
 import { isSame } from "../../src/transfer.ts";
 import { UNWANTED } from "../../src/wanted.ts";
 import { issued, type Account, type Activity } from "./account.ts";
@@ -169,7 +169,7 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
       "Refund for": refunded && `Your payment of ${network.formatMoney(refunded.amount)}`,
       [isIncoming ? "From" : "To"]: h("code", {}, other),
       Reference:
-        transfer.reference !== NO_REFERENCE && !upkeepOf(transfer) && h("code", {}, transfer.reference),
+        referenceOf(transfer) !== NO_REFERENCE && !upkeepOf(transfer) && h("code", {}, transfer.reference),
       Time: when !== undefined && time(when),
       "Signed by":
         receipt && `${receipt.certificate.votes.length} of ${network.genesis.validators.length} validators`,
