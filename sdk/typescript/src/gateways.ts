@@ -73,8 +73,8 @@ async function request<T>(
     ...NO_REDIRECT,
     signal,
     headers,
-    cache: "no-store",
-    ...(body === undefined ? {} : post),
+    // No browser caches a post, and with this it would repeat the preflight of each.
+    ...(body === undefined ? { cache: "no-store" } : post),
   });
   if (response.status === 200 && response.headers.get("content-type") === BINARY)
     return decodeReceipt(await bytesOf(response)) as T;
