@@ -18,6 +18,8 @@
 
 **Cost.** A program that compares such a transfer's reference with zeros must use `referenceOf` or `names_nothing`. The two payments are now rivals, and can split the votes as any two can.
 
+Our first version missed two such comparisons. `lantern pay` no longer saw that the same payment was still pending, which an older test caught, and the browser wallet showed a beaten device the other's transfer.
+
 **What is left.** A payment whose reference its caller fixes, and which is meant to be new: a deposit link, `again: true`, or a Rust key that is not stamped. The same goes for one that is signed offline. The first three have no byte left to vary, so a mend needs a new signed format.
 
 **Tests.** `sdk/typescript/test/twins.test.ts`, whose last is expected to fail. `two_copies_do_not_take_one_receipt_for_two_payments`, in `client/tests/sdk/copies.rs`.

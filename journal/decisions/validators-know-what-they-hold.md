@@ -38,6 +38,13 @@ It also gives up one protection. If `f` or fewer hold the first transfer and hav
 
 That adds a read and one more try to the 3 s of a refusal. Beside a validator that is linked and silent, or that lies, an overdraft is always `pending`. The SDKs check funds before they sign, so they seldom meet either.
 
+## On real processes
+
+One run each, on a shared machine, with a debug build. The scripts of Z3001, Z3002, Z3005, Z2101 and Z2104, also with its rival, no longer show their bugs. Z2101's payment is now confirmed at its first try.
+
+The demo's validators were paused for 90 s, just as three payments left: the command line's, TypeScript's and Python's. Each `cancel` during the pause said that the payment may still be paid.
+Afterwards each was cancelled within 5 s, the next payment went through, and each payee had only that one.
+
 ## Wrong guesses
 
 - A rival at first never went to a sibling, which cannot know of the doubt. That stopped a cut-off gateway whose first transfer had only ever gone to that sibling. A rival now stays only if the gateway can vote, or batched the first itself.

@@ -113,36 +113,32 @@ describe("the browser wallet", { concurrency: 3 }, () => {
     await heading(page, "Cancelled");
   });
 
-  test(
-    "shows two devices Paid only for two transfers (Z3404)",
-    { todo: "both sign the same bytes" },
-    async (t) => {
-      const { ledger, url, page, profile } = await setUp(t);
-      await page.goto(url);
-      const phrase = await create(page);
-      await press(page, "Get test funds");
-      await balance(page, "100.00");
-      const other = await (await profile()).newPage();
-      await other.goto(url);
-      await press(other, "Restore from a recovery phrase");
-      await other.getByLabel("Recovery phrase").fill(phrase);
-      await unlock(other);
-      await balance(other, "100.00");
+  test("shows two devices Paid only for two transfers (Z3404)", async (t) => {
+    const { ledger, url, page, profile } = await setUp(t);
+    await page.goto(url);
+    const phrase = await create(page);
+    await press(page, "Get test funds");
+    await balance(page, "100.00");
+    const other = await (await profile()).newPage();
+    await other.goto(url);
+    await press(other, "Restore from a recovery phrase");
+    await other.getByLabel("Recovery phrase").fill(phrase);
+    await unlock(other);
+    await balance(other, "100.00");
 
-      // Neither transfer reaches the network until both are signed.
-      const devices = [page, other];
-      const signed = Promise.all(devices.map((it) => it.waitForRequest("**/v1/transfers")));
-      const pay = async (device: Page) => {
-        await device.route("**/v1/transfers", (route) => signed.then(() => route.continue()));
-        await device.goto(`${url}/#lantern:${carol.address}?amount=3`);
-        await press(device, "Pay 3.00");
-        return device.getByRole("heading", { name: /^(Paid|Not paid)$/ }).innerText();
-      };
-      const paid = (await Promise.all(devices.map(pay))).filter((it) => it === "Paid");
-      assert.ok(paid.length > 0);
-      assert.equal(ledger.counters(carol.address).credited, `${300 * paid.length}`);
-    },
-  );
+    // Neither transfer reaches the network until both are signed.
+    const devices = [page, other];
+    const signed = Promise.all(devices.map((it) => it.waitForRequest("**/v1/transfers")));
+    const pay = async (device: Page) => {
+      await device.route("**/v1/transfers", (route) => signed.then(() => route.continue()));
+      await device.goto(`${url}/#lantern:${carol.address}?amount=3`);
+      await press(device, "Pay 3.00");
+      return device.getByRole("heading", { name: /^(Paid|Not paid)$/ }).innerText();
+    };
+    const paid = (await Promise.all(devices.map(pay))).filter((it) => it === "Paid");
+    assert.ok(paid.length > 0);
+    assert.equal(ledger.counters(carol.address).credited, `${300 * paid.length}`);
+  });
 
   for (const state of ["cancelled", "expired"])
     test(`says to ask for a refund if the invoice was ${state} before the payment went through (Z3405)`, async (t) => {

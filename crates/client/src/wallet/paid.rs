@@ -22,12 +22,13 @@ impl Payment {
         self
     }
 
-    /// The payment that `transfer` makes.
+    /// The payment that `transfer` makes. A nonce is no part of that.
     pub fn of(transfer: &Transfer, key: Option<String>) -> Self {
+        let (recipient, amount, reference) = contents(transfer);
         Self {
-            recipient: transfer.recipient,
-            amount: transfer.amount,
-            reference: transfer.reference,
+            recipient,
+            amount,
+            reference,
             key,
         }
     }
