@@ -896,3 +896,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3004](Z3004-a-treasury-waits-out-its-timeout.md) | 3 | Beside a dark validator, a restarted treasury refuses payouts for over 30 s | Fixed |
 | [Z3404](Z3404-two-devices-take-one-receipt.md) | 2 | Two devices are both told "Paid", for one transfer | Partly fixed |
 | [Z3203](Z3203-each-post-repeats-its-preflight.md) | 3 | Each of a browser's posts repeats its CORS preflight | Fixed |
+| [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Open |
