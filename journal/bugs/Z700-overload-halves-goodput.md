@@ -19,6 +19,8 @@ That fits the silent gateways and the long replies. But it hardly lowered what v
 
 A backlog also costs gateways more for each transfer. Most go through a sibling, and every copy's signature is checked. That was not measured by itself.
 
+The same signs were later traced to [the payment feed](Z3501-the-feed-collapses.md), which is mended. This stays open until the run has been repeated.
+
 ## The fix
 
 Since `f9f661e3`, the loop reads for as long as it sends. Nothing in the product was changed. With four gateways and the load on three cores, offered 165,000 a second for 6 s, one run each gave:

@@ -1,6 +1,6 @@
 # One validator supplies a feed's receipts
 
-> 2027-01-10, `806db036`. **Holds.** It has not been run at full size.
+> 2027-01-10, `806db036`. **Holds.** Its gain is counted in a deterministic test, and has [not been timed](#on-real-processes) on real processes.
 
 ## The problem
 
@@ -41,6 +41,14 @@ We guessed that turns alone would do, and then that a wasted turn would show its
 | A gateway shows subscribers its own certificates at once | It would save one payment in twelve about 50 ms, and put a lookup for each transfer on the votes' path. The supplier's page would hold them all the same |
 
 Liars, in the same rig: a supplier that hides, invents notices and never answers delayed one payment to 350 ms. With nine accomplices it was 800 ms. The third payment took 100 ms again. With four sources it had made no difference.
+
+## On real processes
+
+There is no fair figure yet. The case is `lantern-lab bench --validators 31 --faulty 10:dark --gateways 6 --cores 5 --wallets 400000 --rate 8000 --sdk-wallets 200`, for 25 s, or for 36 s with `--freeze 1@10+8`.
+
+We ran smaller forms of the first on `806db036`, twice, on four cores that compilers shared, at a load average of over 120. Both collapsed: at 2,000 a second the median payment took 38 s, and merchants waited 60 s. Those cores were starved, so that does not show the feed's part in it.
+We then began both cases on an idle machine, old and new in turn, with the supplier, the table of signatures and the two gateways each switched on alone. Its output was lost, and it was not repeated.
+So what each of those gains in time is not known, and 15,000 followed payments a second have not been tried.
 
 ## Lookups
 
