@@ -1,6 +1,6 @@
 # U17: A `held` that is too large hides payments
 
-> 2027-01-09, `619b9194`. Rank 2. **Fixed,** by [withdrawing `held`](#the-end).
+> 2027-01-09, `619b9194`. Rank 2. **Partly fixed,** by [withdrawing `held`](#the-end).
 
 ## How it showed
 

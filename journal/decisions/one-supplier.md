@@ -48,7 +48,7 @@ There is no fair figure yet. The case is `lantern-lab bench --validators 31 --fa
 
 We ran smaller forms of the first on `806db036`, twice, on four cores that compilers shared, at a load average of over 120. Both collapsed: at 2,000 a second the median payment took 38 s, and merchants waited 60 s. Those cores were starved, so that does not show the feed's part in it.
 We then began both cases on an idle machine, old and new in turn, with the supplier, the table of signatures and the two gateways each switched on alone. Its output was lost, and it was not repeated.
-So what each of those gains in time is not known, and 15,000 followed payments a second have not been tried.
+So what each of those gains in time is not known, and 15,000 followed payments a second have not been tried. [A patch](one-supplier-trials.patch) has the switches.
 
 ## Lookups
 
