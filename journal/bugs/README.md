@@ -897,4 +897,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3404](Z3404-two-devices-take-one-receipt.md) | 2 | Two devices are both told "Paid", for one transfer | Partly fixed |
 | [Z3203](Z3203-each-post-repeats-its-preflight.md) | 3 | Each of a browser's posts repeats its CORS preflight | Fixed |
 | [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Open |
-| [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3601 and Z3603 | Open |
+| [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504, Z3601 and Z3603 | Open |
