@@ -105,3 +105,9 @@ One of the three answered only after 1.6 s, with a vote that did not cover its r
 So that one could still be certified, and it was. The wallet called it paid, called its rival `beaten`, and paid on in its first lane.
 
 The check takes the split for granted. It should make sure that the account froze, and freeze another if not. It was not changed here, and the run stands as failed.
+
+## One more run, on `dd19841a`
+
+That build has the wallet's later fixes. An author, and not the tester, ran the whole timetable once on it, with `-seed 41101 -faulty dark`, a debug build and four cores of a busy machine.
+It had 158,969 certified transfers and 127 faults. Both judges found only J21, 575 times. The check exited with 1, since we had left out the usual `-excuse` for that.
+The slowest request to the merchant service took 25.9 s with a quorum.
