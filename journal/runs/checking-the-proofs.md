@@ -60,3 +60,14 @@ A bug is a limit only if its proof covers all that is left of it, and rests on n
 | [Z1692](../bugs/Z1692-an-upgrade-refuses-old-statements.md) | The proof covers only a service that had no quorum's answer after the period, and does not show that other books hold no evidence, such as an invoice that expired since. |
 
 The pages of [K9](../bugs/K9-frozen-accounts-fill-disks.md) and [Z71](../bugs/Z71-a-flood-from-many-addresses.md) also say that no fix is possible. They were not judged, and remain known issues.
+
+## A second reading, on `70544a78`
+
+Three pages answered the objections above, and F32's gained an argument. Another model, which wrote none of them, read the four pages by the same standard. It ran nothing, and the verdicts are model-labelled.
+
+| Bug | Verdict | Why |
+|---|---|---|
+| [Z50](../bugs/Z50-snapshot-of-the-whole-machine.md) | Open | The three properties do exclude each other. But the first, that a cancellation is acknowledged while no other machine is in reach, is our choice. An operator who names files has declined a database, and still has the validators. A service could answer "not known yet" until a quorum holds its log's mark, and halt on a mark that is ahead of its log. That costs time, and no right answer. To call such a mark "the table" does not refute it. U36 differs, since there a record with peers would not help. |
+| [Z118](../bugs/Z118-a-log-that-was-used-elsewhere.md) | Open | It rests on the same premise. Y can even tell that it holds a copy, so only a moved or restored service would wait for a mark. A mark needs no slot, so its operator could still cancel before any transfer is signed. The page does not claim its second case. |
+| [U5](../bugs/U5-two-copies-sign-for-one-slot.md) | Proved for clones of a running machine. Open otherwise | Given one round of votes, reads that record nothing cannot tell a clone from a service that is alone. "Its next slot is the same" is our choice, but that is mended by letting P and Q each take the whole balance, so that they conflict on any ledger. This shows that both may sign, and not that the money must stay held (W27). It covers neither a copy with its own books, nor an image with `disk_never_goes_back`, which the expected failure plays: each starts, so claims would keep them apart. |
+| [F32](../bugs/F32-cancel-and-a-late-payment-split.md) | Open | The argument from consensus shows only that payer and canceller cannot both always learn one outcome unaided. The page itself names a mend, in which the owner gives way, and a payment would still take one round. |
