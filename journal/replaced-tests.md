@@ -1768,3 +1768,47 @@ No validator or gateway starts on one now, so no test can run one. Clients keep 
 ## With the fix of Z3004
 
 - The outside check's `D68/unanswered` allowed a request to the merchant service 120 s with a quorum. It still fails then, and also after 30 s with a quorum and a running service.
+
+## A judge's verdicts, from `806db036` to `21cad7eb`
+
+A model that wrote none of the changes read them, and ran nothing. The verdicts are model-labelled. It read each hunk that loses a line in a test, a scenario, the planted bugs or `check/`, and the `mod tests` of sources.
+It did not read most hunks that only add lines, files that are new since `806db036`, or the bodies of the deleted scripts in `check/open-bugs`.
+
+### Weaker
+
+| Test | What was lost | To restore it |
+|---|---|---|
+| `a_hold_that_is_shorter_than_a_round_soon_ends_in_a_reason` | Its limit rose from 2 s to 3 s because the system became slower. Nothing shows that 2 s was wrong | Put back `world.run(2_000)`, and demand the reason by then, as `insufficient_funds` or as the reason of a `pending`. If the system cannot give it, that is an expected failure and a known issue |
+| `a_quorum_that_loses_its_feeds_at_once_is_one_gap`, the three cases with no missed payment in `a_busy_shop_…`, that of `a_feed_of_many_accounts_…`, `sums_of_different_ages_…`, and the tests of Z691 and Z693 | They demanded no false `gap` for a subscriber that had given no sum. An SDK's proof needs to know what the subscriber holds, so it does not replace them. No missed payment lost its gap. This is a promise that was given up, and not a wrong test | Play those steps through an SDK that was told no sum, and demand no gap. Until that passes, keep K11 as a known issue with an expected failure |
+| `a_roster_lets_an_account_thaw…`, and the outside check's act `roster-version` | No real process has its version raised by a roster. The check also no longer opens a roster on an upgraded network while a validator is down | The first must wait for version 2. For the second, have `thawFrozen` first pass a roster that moves a validator, inside `s.restart(s.x, …)` as before |
+
+### As strict
+
+| Entry | Notes |
+|---|---|
+| The count `r` | The old tests demanded recoveries on `2f + 1` at sizes where the entry's new trap spends twice, so they were wrong. Their sizes are kept, but for `no_two_forgotten_disks_…`, which no planted bug named before either. Recovery beside `f` dark among 5 or 8 is really lost, and the changelog says so |
+| The formats of lineups; the pages' faults; F28 in TypeScript | |
+| The shop's proofs | `…_though_every_gateway_lies_too` demands "not expired" in place of "paid", rightly, since a hold is a right answer |
+| Z3001, Z2101 and Z2104, but for the limit above | Each still demands that no rival is sent. `a_siblings_refusal_…` no longer ends in a conflict, but still forbids the refusal for the rival. `through_random_withdrawals_…` keeps its 60 seeds, but by its entry only the ten new plays meet a refusal |
+| Safe defaults, and key files | |
+| One supplier; undecided lookups; waiting for vouches; Z3004 | `is_denied` is wider, and is only ever asserted to be false, so it is stricter |
+| Networks that do not thaw, but for the roster above | |
+
+### Rightly deleted with what they tested
+
+- Seals, and wires 3 and 4. The golden test passes over a stored seal. 0.1.2 made seals only in the simulator.
+- The tests of `held` and `missing`, and their two planted bugs.
+- Refusing openings, `Lock::in_brief` and `D121/too-soon`.
+- `two_tables_with_no_id…`, `the_rules_count_as_busy…` and the planted bug `only-whole-logs-keep-a-tenure`.
+
+### Changes that had no entry
+
+| Change | Verdict |
+|---|---|
+| `a_liar_that_votes_for_an_unfunded_transfer_…` and `a_laggard_that_refuses_for_a_gap_…` demand `pending`, with the old code as its reason. The entry names them only by bug, if at all | As strict |
+| `a_loss_that_no_read_has_shown_covers_no_new_payment`, `an_old_payment_does_not_stand_in_for_a_hidden_deposit` and Z2122's test are no longer expected to fail. The first two have harder twins that are | Stricter |
+| The scripts of Z1875, Z2101, Z2104, Z2123, Z2124, Z2143, Z2144, Z2270, Z2271, Z2280 and Z2281 are deleted | That is the rule for a fixed bug. Z1875 is partly open, and keeps an expected failure |
+| Five planted bugs follow code that moved, and `recovery-counts-itself` now counts one short of `r` | As strict, as read. None was played |
+| The Go check reads `committee` and lineups, and it and `wire.py` speak only wire 5 | As strict |
+| The fake gateway of the SDK's tests gives `receipt_expired` a wait of 30 s, and the feeds in `gaps.rs` send comments | As strict |
+| The lab's test demands taps, the layers gain `lives`, and many literals gain `committee` or a lineup | Stricter, or mechanical |
