@@ -1812,3 +1812,5 @@ It did not read most hunks that only add lines, files that are new since `806db0
 | The Go check reads `committee` and lineups, and it and `wire.py` speak only wire 5 | As strict |
 | The fake gateway of the SDK's tests gives `receipt_expired` a wait of 30 s, and the feeds in `gaps.rs` send comments | As strict |
 | The lab's test demands taps, the layers gain `lives`, and many literals gain `committee` or a lineup | Stricter, or mechanical |
+
+After these verdicts, the limit of 2 s was put back as an expected failure, beside a plain test at 3 s. K11 is a known issue again, with no test. The third is not restored.

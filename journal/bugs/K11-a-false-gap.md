@@ -1,6 +1,6 @@
 # K11: The feed reported a gap to a subscriber that had missed nothing
 
-> 2027-01-02, `41281c3`. **Fixed** on 2027-01-10, by changing who answers: [a gateway says only that a stretch was pruned](../decisions/a-feed-is-proved-by-its-client.md), and the SDK proves whether a payment is missing. A subscriber with no SDK gets more gaps than before. The rest of this page is history.
+> 2027-01-02, `41281c3`. **Partly fixed** on 2027-01-10, by changing who answers: [a gateway says only that a stretch was pruned](../decisions/a-feed-is-proved-by-its-client.md), and the SDK proves whether a payment is missing. A subscriber with no SDK gets more gaps than before. The rest of this page is history.
 
 ## How it showed
 

@@ -54,7 +54,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [R2](R2-threads-outgrew-the-memory.md) | 2 | With 100 validators and no attack, a gateway's threads took it past 2 GB | Fixed |
 | [G3](G3-overloaded-after-voting.md) | 2 | 429, "did not take the request", for a transfer that went out for votes | Fixed |
 | [G2](G2-ready-with-a-slow-clock.md) | 2 | `/ready` said 200 at a gateway that could pay nobody | Partly fixed, and no fix is possible for the rest |
-| [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Fixed |
+| [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Partly fixed |
 | [G4](G4-evicted-behind-a-proxy.md) | 2 | Behind a proxy, one address evicted the holders of tokens | Partly fixed |
 | [G11](G11-padded-batches-stopped-a-feed.md) | 2 | A payer stopped a shop's feed with padded batches | Fixed |
 | [J7](J7-past-the-http2-cap.md) | 2 | Past its cap on HTTP/2 connections, a gateway answered almost nobody | Fixed |
@@ -168,7 +168,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z47](Z47-an-indexers-cursor-skips.md) |  | An indexer's cursor that skips leaves a wallet unsure for good | Fixed |
 | [Z48](Z48-a-stored-cursor-hides-a-payment.md) |  | A liar's cursor that was stored hides a payment | Fixed |
 | [Z49](Z49-finish-fails-while-pending.md) |  | `lantern finish` reports a failure while a payment is pending | Fixed |
-| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Fixed |
+| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Partly fixed |
 | [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
 | [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |
 | [Z53](Z53-a-payout-whose-slot-was-taken.md) |  | A restore drops a payout whose slot was taken | Fixed |
@@ -220,7 +220,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z115](Z115-a-rehearsal-reaches-production.md) |  | A payout that was asked of a copy of the service is paid by the original | Fixed |
 | [Z116](Z116-a-cancelled-sweep-is-sent.md) |  | An automatic sweep that was cancelled is sent after a restore | Fixed |
 | [Z117](Z117-an-opening-balance-counted-twice.md) |  | A new shop's balance counts its opening balance twice | Fixed |
-| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | Fixed |
+| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | Partly fixed |
 | [Z119](Z119-an-old-disk-forgets-an-instance.md) |  | An old disk forgets a second instance, and denies its invoices | Fixed |
 | [Z120](Z120-finish-hides-a-beaten-payment.md) |  | `finish` succeeds, and never says that a payment was beaten | Fixed |
 | [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |

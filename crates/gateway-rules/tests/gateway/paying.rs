@@ -561,15 +561,25 @@ fn a_validator_that_signs_an_unfunded_transfer_and_then_its_rival_is_caught() {
     assert!(world.effects.iter().any(is_proof));
 }
 
-/// Bug Z2001.
+/// Bug Z2001, which is open again: a final refusal now waits for a read, and takes over 2 s.
 #[test]
+#[should_panic(expected = "left: []")]
 fn a_hold_that_is_shorter_than_a_round_soon_ends_in_a_reason() {
+    has_a_reason_after_a_short_hold(2_000);
+}
+
+#[test]
+fn a_hold_that_is_shorter_than_a_round_ends_in_a_reason_after_a_read() {
+    has_a_reason_after_a_short_hold(3_000);
+}
+
+fn has_a_reason_after_a_short_hold(limit_ms: u64) {
     let settings = lantern_gateway_rules::Settings {
         refused_hold_ms: 150,
         ..Default::default()
     };
     let mut world = World::with_settings(4, 400, settings);
     world.submit(0, 1, vec![world.transfer(1, 0, 2, u64::MAX / 2)]);
-    world.run(3_000);
+    world.run(limit_ms);
     assert_eq!(world.codes(), [Code::InsufficientFunds]);
 }
