@@ -1814,3 +1814,61 @@ It did not read most hunks that only add lines, files that are new since `806db0
 | The lab's test demands taps, the layers gain `lives`, and many literals gain `committee` or a lineup | Stricter, or mechanical |
 
 After these verdicts, the limit of 2 s was put back as an expected failure, beside a plain test at 3 s. K11 is a known issue again, with no test. The third is not restored.
+
+## A second judge's verdicts
+
+Another model read the same changes by itself, and ran nothing. `losses.py` has since been restored, and the limit of 2 s. Its other restorations are not done.
+
+
+
+
+| Tests | Verdict | Why, and for "weaker" how to restore it |
+|---|---|---|
+| `a_hold_that_is_shorter_than_a_round_…` (2 s to 3 s) | **weaker** | The same test with a limit raised because the system got slower, which the rule forbids. It still tells Z2001's 30 s from a prompt answer. Restore `run(2_000)` and make the system meet it, perhaps by reading during the second round. Otherwise record the miss as an expected failure at 2 s, beside the 3 s test |
+| `through_random_withdrawals_…` | **weaker**, slightly | The 60 old plays remain, and ten are added. But by the authors' account the 60 now meet no refusal, so their main assertion is idle, and ten plays with tripled waits satisfy `refused > 0`. That changes the workload after a failure. Play all 60 seeds at the longer waits too, and demand at least as many refusals as `806db036` met |
+| Z3602: `only_among_3f_plus_3_…`, `a_restart_during_a_recovery_…`, `among_3f_plus_3_those_that_forget_…` | **weaker** in liveness, with good cause | Cases that had to end unaided now get a dark peer back. The old demand allows the double spend in `spares.rs`, which is shown among five only, and argued for the other sizes. Every old case is kept, and must both wait and then end. K10 discloses the cost among `3f + 2`. Do not restore the old count. Report it as a narrower promise |
+| `nor_does_a_break_among_3f_plus_2` | as strict | It was an expected failure, and now demands a wait and an end. But the wait was not fixed: it became the expected result. The name, after `nor_does_…`, is easy to misread |
+| `reports_from_r_voters_…` | as strict | It demands a wait at `2f + 1` at all four sizes, and keeps its checks of the vote and the read. It needs one more report to end, as above |
+| The simulator's calm | **weaker** among `3f + 2` only, with the same cause | By arithmetic the threshold is unchanged at `3f + 1` and `3f + 3`. At `3f + 2`, operators vouch with one more voter. No timeout changed. It goes back only with the old count. It now calls the product's `reports_needed`, so a count that is too high would excuse itself: write the formula in the simulator |
+| `no_two_forgotten_disks_beside_older_builds_…` | as strict | The same steps and assertions, among ten. The planted bug named a unit test before too. Eight is no longer played, so no committee with a spare is |
+| Planted bugs | as strict, or rightly deleted with what it tested | Four went with their rules: one of seals, two of sums, and `only-whole-logs-keep-a-tenure`. Five edits follow moved code, and plant the same fault |
+| `stuck.rs` and `lanes/outages.rs` | as strict | Exact answers are demanded, and `is_denied` is wider. The two former expected failures pass by accepting `Undecided`, not by showing the receipt. The one of 1,025 tries no longer says that the receipt comes |
+| `rivals.rs`: `assert_kept`, both `a_rival_waits_…`, `a_new_refusal_…` | as strict | The rival is still never sent, and the first still confirms. Handing over was the bug Z3002. A small loss: `assert_kept` checks the code `Conflict`, and nothing of a proof |
+| `a_full_memory_forgets_…` | **weaker**, slightly | It now plants locks on two validators, which the entry does not say, and demands only that the rival is unsent after 5 s. A rival that is dropped unanswered would pass. Also demand its `pending`, and test the old unlocked case with its new outcome |
+| Z1400, Z1706, `an_overdraft_is_named_truly_…`, `a_sender_that_keeps_paying_…` | as strict | Exact code and reason, in the same times. The old answer was Z2104 |
+| `a_siblings_refusal_is_not_applied_to_a_rival` | **weaker**, slightly | The refusal is still applied to neither. But the check after the second refusal is gone, and the last now takes two `pending`s. Assert the codes after that refusal again, and which ticket gets each |
+| `a_payment_that_a_validator_has_locked_…`, in Rust and TypeScript | as strict | Still paid with no rival, and now nothing may be sent. I did not read the recorded `call_offs` |
+| `feed.rs`: the tests of sums, of `missing` and of `held`, and the expected failures of K11 and U17 | rightly deleted with what it tested | They tested the gateway's sums. Rust and TypeScript test an overstated sum. I found no such test in Python, so "each SDK" holds only by way of Rust |
+| `feed.rs`: `…_is_one_gap`, `a_busy_shop_…`, `amid_random_losses_…`, `an_archive_that_was_stalled_…` | as strict on missed payments | The same 40 seeds and faults, and `missed > 20`. The gateway no longer promises to spare a false gap. The SDK test that stands in is an older one, with one hostile gateway. It does not wipe a quorum's feeds, so "has the old case" says too much |
+| `a_feed_of_many_accounts_…` | as strict on missed payments | Its other case now loses no stretch at all. It could keep that fault, and demand one gap |
+| `subscribers_that_have_caught_up_cost_no_read` | as strict | The same upper bound, and 100 more payments with no read |
+| `four_liars_cannot_hide_…`, `a_second_restore_…` | as strict | The same faults and verdicts, and one supplier is demanded |
+| TypeScript's "feeds that look healthy…" | as strict | Seven liars still hide the payment, and the honest gateway ranks last. The old liars needed a quorum's false read |
+| The outside check's `D68/unanswered` | as strict | It keeps the old condition, and adds 30 s. Its self-test now trips only the new one |
+| The outside check's upgrade, `a_roster_lets_an_account_thaw…` | **weaker**, and disclosed in part | `D121/too-soon` rightly went. But no test on real processes raises a version, and the upgrade run passes no roster at all. The entry omits that `D120/moved` lost its case `roster-version`. Pass a roster that moves a validator in that run, with one down, and raise the version once 2 can open |
+| The outside check's formats and `vouches_from` | as strict | It refuses unknown committees. No seed or workload changed |
+| The 20 scenarios | as strict | Each only gains `vouches = true`, which keeps its old workload. So they do not measure the new default. The two upgrade scenarios did not gain it, and now run without vouches |
+| `a_network_that_does_not_thaw_…`, `an_account_that_froze_before_the_roster_…`, `Lock::in_brief` | rightly deleted with what it tested | `a_store_of_version_5_opens_whole` demands the refusal to start, and is stricter |
+| `an_account_that_may_never_thaw…`, `where_no_account_is_known_to_thaw…`, and Python's | as strict | The same assertions, behind a hidden roster |
+| Tests of wires 3 and 4, the golden test, `a_validator_that_takes_nothing_compact…` | rightly deleted with what it tested, or as strict | Retired tags are pinned. I did not compare the golden folders |
+| `a_batch_waits_for_its_vouch_while_the_rules_are_busy…`, `the_rules_count_as_busy…` | as strict, and rightly deleted with what it tested | The wait is demanded of a long queue, with four boundary cases |
+| `anchor/tables.rs`, `anchor/operating.rs`, the bare mount point | as strict, or rightly deleted with what it tested | Starts became refusals. An anchor with no note of a leaving is still tested in `leaving.rs`. But the old expected failure of O19 had no volume, and nothing shows that case now |
+| The shop's `proofs.rs`, `second_receipts.rs`, `periods.rs`, `accounts.rs`, `answers.rs` | as strict | As the entries say. The cases that are still open remain expected failures |
+| F28 in TypeScript, `dashboard.test.js`, `asks for an amount…`, `only_the_time_the_committee_…` | as strict | As the entries say |
+| The demo's `counter.test.js`, the scrub on ClickHouse, the seals' `forgeries.rs`, `old_validators_are_cut_off…`, `lineups.rs` | not read | |
+
+### Changes that have no entry
+
+- **A reproducer is broken.** `check/open-bugs/validators/losses.py` was deleted, and `z2141_an_old_store_reverses_new_payments.py` still imports it. No other file of that name is under `check/open-bugs`, so the script for this known issue cannot start. Restore the file from `806db036`.
+- **Eleven reproducers on real processes were deleted:** Z1875, Z2101, Z2104, Z2123, Z2124, Z2143, Z2144, Z2270, Z2271, Z2280 and Z2281, with `ballots.py` and `stores.py`. Some test file names each bug, but most use scripted peers or the simulator. I did not compare them with the scripts. What remains of a liar's late date is still an expected failure.
+- **The simulator's check for rival ballots** compares rosters, where it compared whole ballots. Ballots now have a lineup, so it is as strict for version 1. Two ballots that differ only in lineup pass.
+- **`may_need_peers`** counts two kinds of liar as unhelpful, which brings vouches sooner and can leave fewer honest disks to lose. It applies only with lineups, so old seeds play as before.
+- **The sweep** does not require `Forked`, nor `Fenced` with lineups. `Cluster::ask` skips claims. Old runs lose nothing.
+- **Two expected failures in the shop's `proofs.rs`,** of Z170 and Z2142, now pass, and each has a harder case that is still expected to fail. As strict.
+- **Z2122's expected failure** now passes with more assertions, under the new default dates. By receipts' dates it demands a refusal.
+- **The mock feed in the Rust SDK's `gaps.rs`** now sends a comment every second, for the older tests too. So they no longer meet a silent lead.
+- The rest that I read in the traps only follows new types.
+
+### Not read
+
+New test files, but for `spares.rs`. Most additions to old ones, such as `seeds.rs` and `lookups.rs`. The checker's `promises/run.rs`, most of the protocol's tests, `wallet-rules/tests/cases.rs`, the fakes of the SDKs and of the shop, `crates/model`, and tests inside source files that the given paths miss. I read almost none of the product, so "deleted with what it tested" rests on the tests' diffs and the authors' accounts.
