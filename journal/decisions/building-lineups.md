@@ -27,7 +27,7 @@ The new rules share five small changes of stage with the old ones, at the end of
 
 ## Where it departs from the design
 
-Nobody but its author has read these. The first five bear on safety.
+The first five bear on safety. [A second reader](../runs/reading-the-lineups-code.md) has judged each.
 
 | The design | The code | Why |
 |---|---|---|
@@ -89,7 +89,7 @@ Two seeds failed at first through the world, and not the rules. A liar that has 
 
 ## What is next
 
-1. **A second reader** for the departures above, and for `switch.rs`. None of them is in the model.
+1. **Z4060 to Z4062,** from [the second reading](../runs/reading-the-lineups-code.md). Two are double spends. No departure is in the model, and nor is `switch.rs`.
 2. **The rest of step 5.** `--alone` does not yet undo `recover`, since the log does not say why a loss is only possible. The old traps still run only under version 1: `traps/lives.rs` has new ones for U2, U6, Z200, Z1672 and A6, and none for two primaries, old key files or Z281. A full disk's report has no trap.
 3. **Processes (step 7).** None of this has run in one.
    - Make version 2 the newest, delete `allow_lineups`, and write store 7. Until then its two records may change.

@@ -40,7 +40,7 @@ One rule replaces time fences, tenures, roll calls, lookouts, enrolment and leav
 7. **Lodge [M].** It sends its claim. For counts b and c it also sends the claims of all whom it counts. Each peer raises its floors durably.
 8. **Report [M].** Each peer then reports its life, stage, floors, feed position and open locks. The asker follows that feed, and adopts the locks and floors. A report stops counting once its life is below the asker's floor, and never counts if one of its floors cannot be verified (T2).
 9. **Count [M].** It is *admitted* by one of the counts below, among other seats' keys in one committee. For b and c, **all lodging ends before any counted report is asked for,** and the same lives answer both rounds. **It logs the admission, and only then takes the row,** before it votes or signs a position. It swaps from the head that its survey saw, and surveys again if that fails [A] (T13).
-10. **Ballots [M].** A report also carries the latest bond, and the last turn that its sender signed in or inherited. The new life signs only in later turns. The rest is [A]: a report from a future turn counts for all but ballots. Until that turn has passed, or it has a count a or b without such a report, the store signs no ballot, and its own reports count alike. That is logged (T11).
+10. **Ballots [M].** A report also carries the latest bond, and the last turn that its sender signed in or inherited. The new life signs only in later turns. The rest is [A]: a report from a future turn counts for all but ballots. Until that turn has passed, or it has a count a without such a report ([Z4063](../runs/reading-the-lineups-code.md)), the store signs no ballot, and its own reports count alike. That is logged (T11).
 
 | Count | For | Needs |
 |---|---|---|

@@ -346,18 +346,19 @@ impl Safety {
             if self.has_everyone(&stages) {
                 lowest_turn_of(reports.len(), reports.into_iter())
             } else if self.has_words(&stages) {
-                // So few may all have missed what an earlier life was told.
                 let sure = reports
                     .into_iter()
                     .filter(|it| it.stage >= LifeStage::Vouched);
-                lowest_turn_of(self.network.quorum() - 1, sure).max(Some(self.closed_turn()))
+                lowest_turn_of(self.network.quorum() - 1, sure)
             } else {
                 None
             }
         };
+        // Those who told an earlier life of a turn may be missing, or have forgotten it.
         (self.network.quorum() - 1..=round.lodged.len())
             .filter_map(among_first)
             .min()
+            .map(|turn| turn.max(self.closed_turn()))
     }
 
     /// Count b.
