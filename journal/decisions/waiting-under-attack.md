@@ -20,6 +20,15 @@ We first tried to judge by the queue alone. These are p99 in ms, of two runs eac
 So the verifying threads' slack decides as before. The rules' thread is no longer measured. In its place, a batch waits if gateways' messages queue for longer than its gateway's round trip, and than 50 ms.
 By the figures above, that would not have fired in the usual second under attack, and would at the peak, where the queue was 238 ms.
 
+These are payments' p99 in ms, with the same command at lower rates, in three runs each. It was one build of 0.2.0, with the rule chosen by a switch.
+
+| | As in 0.2.0 | The new rule |
+|---|---|---|
+| `--faulty 5:dark --rate 25000 --seconds 14 --abuse direct` | 623; 639; 451 | 430; 451; 463 |
+| `--faulty 5:worst --rate 40000 --seconds 10` | 786; 1,098; 557 | 827; 639; 647 |
+
+The medians are lower, but the ranges overlap, and the new rule was worse in three of the six pairs. **So no gain is shown.**
+
 ## Abandoned transfers that take 11 s
 Among 16 with 5 dark, at 30,000 a second beside `--abuse direct`, one run gave them a p99 of 11,272 ms, while payments had 1,786. That host was short of time.
 
@@ -33,9 +42,11 @@ These are two runs each of 0.2.0, with `bench --validators 4 --faulty 1:dark --w
 | `direct`, from the same address | 6,881; 4,129 | 14,025; 10,355 |
 | `direct-apart` | 623; 582 | 2,654; 967 |
 
-`a_flood_of_freezes_bars_its_own_address_for_ten_seconds_and_no_other` shows the same in the simulator. **The rule is unchanged.** We built neither of these:
+`a_flood_of_freezes_bars_its_own_address_for_ten_seconds_and_no_other` shows the same in the simulator. **The rule is unchanged.** These were the options:
 
-- **A shorter bar.** An address may leave any number of locks in the 0.7 s before the first is overdue. So a bar of 3 s lets in about three times as much of the attack, which every payer would feel.
-- **A bar for each connection.** It would serve the lab's senders, but an attacker need only open more connections.
+- **A shorter bar.** An address may leave any number of locks in the 0.7 s before the first is overdue, so by arithmetic a bar of 3 s lets in about three times as much of the attack. We guessed that every payer would feel that, and were wrong.
+  In the first case of the table above, abandoned transfers' p99 fell from 10,617, 10,355 and 10,879 ms to 3,539, 3,441 and 3,703. Payments' was 532, 655 and 471, as before. Reads' rose from 1,311, 1,524 and 1,376 to 1,638, 1,688 and 1,491.
+  It looks worth taking, by setting `FROZEN_COUNT_FOR`. Two tests in `traps/abandoning.rs` expect the longer bar, and it has not been tried among 100.
+- **A bar for each connection.** It would serve the lab's senders, but an attacker need only open more connections. Not built.
 
 A wallet is not barred, since it pays through a gateway. An unlisted gateway that shares an attacker's address is.
