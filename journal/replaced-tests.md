@@ -1872,3 +1872,8 @@ Another model read the same changes by itself, and ran nothing. `losses.py` has 
 ### Not read
 
 New test files, but for `spares.rs`. Most additions to old ones, such as `seeds.rs` and `lookups.rs`. The checker's `promises/run.rs`, most of the protocol's tests, `wallet-rules/tests/cases.rs`, the fakes of the SDKs and of the shop, `crates/model`, and tests inside source files that the given paths miss. I read almost none of the product, so "deleted with what it tested" rests on the tests' diffs and the authors' accounts.
+
+## Keepers, and leaving life 0
+
+- `a_validator_that_drops_its_anchor_takes_a_new_life` and `so_does_one_that_is_still_in_life_0` are one test in `traps/keepers.rs`. It runs both cases, and an upgraded seat.
+- Four tests in `traps/switching.rs` asked whether a life was 0, to tell a voter that went on from one that was admitted anew. A voter now takes a name below 2⁴², so they ask whether it is above that.

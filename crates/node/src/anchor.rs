@@ -118,7 +118,7 @@ impl Line {
             tracing::warn!(
                 "the store's files are copies, so this validator asks its peers before it votes"
             );
-            anchoring.doubt_copy();
+            restore.note_copy();
         }
         let mut swap = None;
         loop {

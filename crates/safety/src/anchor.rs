@@ -258,6 +258,7 @@ impl Replay {
             Some(head) if self.heads.contains(&head) => Standing::Whole,
             // Records are pruned only once the row has passed them. So it is the row that has gone back.
             Some(head) if is_pruned(&head) => Standing::Doubted,
+            Some(head) if self.safety.has_left_row(head.claim) => Standing::Doubted,
             Some(_) => Standing::Old,
             None => Standing::Doubted,
         }

@@ -5,7 +5,7 @@
 //!
 //! 1. A *lineup* names a life for each seat, and whatever is signed names a lineup. A process signs only under one that names its
 //!    own life, and is at or above its *floor* for every seat (`floors.rs`).
-//! 2. A start keeps its life only if its store is whole. Any other signs a *claim* to a higher one (`own.rs`).
+//! 2. A start keeps its life only if its *keeper* shows its store whole (`keeper.rs`). Any other signs a *claim* to a higher one (`own.rs`).
 //! 3. It *lodges* that claim with its peers, who raise their floors. Each then *reports* its locks and its floors (`report.rs`).
 //! 4. It takes those on, and is *admitted* once it has enough reports (`admission.rs`).
 //!
@@ -34,6 +34,8 @@
 
 mod admission;
 mod floors;
+mod keeper;
+mod leaving;
 mod own;
 mod report;
 mod switch;
@@ -70,9 +72,10 @@ impl Safety {
 
     /// The fence that life 0 has kept. Any vote from before it may have been forgotten, and no floor stands for that.
     pub fn fence_in_force(&self) -> WallTime {
-        match self.lives.own.state.admitted {
-            None => self.fence(),
-            Some(_) => WallTime::ZERO,
+        let state = &self.lives.own.state;
+        match state.admitted.is_none() || state.is_leaving {
+            true => self.fence(),
+            false => WallTime::ZERO,
         }
     }
 

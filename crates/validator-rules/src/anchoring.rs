@@ -64,7 +64,6 @@ pub struct Anchoring {
     /// The run of the server that last answered.
     run: Option<Digest>,
     is_swapping: bool,
-    is_copy: bool,
     /// What is left of the quarantine, once it has held the row.
     quarantine: Option<Millis>,
 }
@@ -88,15 +87,8 @@ impl Anchoring {
             changes: 0,
             run: None,
             is_swapping: false,
-            is_copy: false,
             quarantine: None,
         }
-    }
-
-    /// The store's files are copies. It claims the row and takes a fence, so that peers can stop the original.
-    pub fn doubt_copy(&mut self) {
-        self.is_copy = true;
-        self.standing = self.standing.max(Standing::Doubted);
     }
 
     /// The worst that the anchor has shown of the log, so far.
@@ -141,6 +133,9 @@ impl Anchoring {
             _ => restore.replay.judge(row.head()),
         };
         self.standing = self.standing.max(shown);
+        if restore.is_copy {
+            self.standing = self.standing.max(Standing::Doubted);
+        }
 
         if row == Row::Left {
             Step::Left
@@ -179,9 +174,13 @@ impl Anchoring {
             self.standing = Standing::Old;
         }
         // Nor may it cancel an operator's word. A log that the row shows to be old recovers all the same.
-        if let Testimony::Vouched(end, _) | Testimony::Alone(end) = &mut self.testimony
-            && *end == restore.replay.position().index
-        {
+        // Under lineups a founder's is one too, since a claim ends any life that has run.
+        let end = match &mut self.testimony {
+            Testimony::Vouched(end, _) | Testimony::Alone(end) => Some(end),
+            Testimony::Word(end) if restore.replay.has_lineups() => Some(end),
+            _ => None,
+        };
+        if let Some(end) = end.filter(|end| **end == restore.replay.position().index) {
             *end += 1;
         }
         self.is_reload = false;
@@ -201,7 +200,6 @@ impl Anchoring {
 
     /// Sits out the quarantine, if a fence is to be taken, and keeps the row moving meanwhile.
     fn on_held(&mut self, restore: &mut Restore, row: Row, holder: Holder) -> Step {
-        restore.is_copy = self.is_copy;
         let (witness, start) = restore.consult(self.testimony, self.trusts_disk);
         let quarantine = match start {
             Start::Restart => 0,

@@ -219,6 +219,12 @@ impl Restore {
         self.replay.condemn(WallTime::default());
     }
 
+    /// Says that the store's files are copies, so that the original may yet run. This comes before the witness or the row is heard.
+    /// The driver must say so at each start, until the validator [has joined durably](lantern_safety::Safety::has_joined_durably).
+    pub fn note_copy(&mut self) {
+        self.is_copy = true;
+    }
+
     /// Says that this is an archive, whose snapshot may have been moved without the rules.
     pub fn doubt_receipts_of_jump(&mut self) {
         self.is_jump_unlisted = true;

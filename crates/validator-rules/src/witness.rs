@@ -89,6 +89,12 @@ impl Witness {
             {
                 (Start::Doubt, end)
             }
+            _ if replay.has_lineups()
+                && !replay.is_recovering()
+                && !replay.has_its_keeper(testimony.vouches_for(end)) =>
+            {
+                (Start::Doubt, end)
+            }
             Testimony::Word(index) | Testimony::Vouched(index, _) if end.index == index => {
                 (Start::Restart, end)
             }

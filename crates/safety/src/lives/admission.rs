@@ -244,7 +244,7 @@ impl Safety {
 
     /// Whether it must hold the feed of the sender of `report`, up to its position, before it can adopt that.
     pub fn takes_locks_of(&self, report: &LifeReport) -> bool {
-        !self.is_admitted() && report.stage != LifeStage::Lost
+        (!self.is_admitted() || self.is_leaving_life_0()) && report.stage != LifeStage::Lost
     }
 
     /// Takes on the page that answered `question`. We hold all of that peer's feed before `cursor`.
@@ -310,6 +310,7 @@ impl Safety {
                 self.admit_life(now, turn);
                 return true;
             }
+            Some(turn) if self.is_leaving_life_0() => self.end_leaving(now, turn),
             Some(turn) if turn < self.closed_turn() => {
                 self.lives.own.state.closed_turn = turn;
                 self.log_life();

@@ -66,7 +66,9 @@ impl Safety {
         if !self.has_lineups() {
             return lineup.is_zero().then_some(()).ok_or(RequestError::NotReady);
         }
-        let names_us = self.life() == Some(lineup.life(self.me));
+        let named = lineup.life(self.me);
+        let names_us =
+            self.life() == Some(named) || (named == Life::ZERO && self.is_leaving_life_0());
         let passes = |(&seat, floor): (_, &Floor)| lineup.life(seat) >= floor.claim.statement;
         match names_us && self.lives.floors.0.iter().all(passes) {
             true => Ok(()),

@@ -9,6 +9,7 @@
 //! it only by jumping in turn. An operator's word that the disk has not gone back counts only if there has been no such jump.
 //! After one it takes the stronger word, that no other process has voted.
 
+use super::keeper::Keeper;
 use crate::{Instant, LogIndex, Record, Safety, WallTime, recovery::Loss};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
@@ -28,10 +29,14 @@ pub(super) const FIRST_LIFE: u64 = 1 << 42;
 /// What the log holds of its own lives.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct LifeState {
-    /// The claim that was admitted last, unless that is life 0.
+    /// The claim that was admitted last, or the name that it took for life 0.
     pub(super) admitted: Option<Signed<Life>>,
-    /// Whether it had an anchor then. Only the row can show the store of such a life whole, and only the witness any other.
-    was_anchored: bool,
+    /// The keeper of that life.
+    pub(super) keeper: Keeper,
+    /// The claims of the rows that kept earlier lives.
+    pub(super) left_rows: Vec<u64>,
+    /// Whether it voted as version 2 opened, and has yet to take on what any other process signed in life 0.
+    pub(super) is_leaving: bool,
     /// The lives that this store has claimed since.
     claimed: Vec<Life>,
     descent: Descent,
@@ -63,13 +68,25 @@ pub enum Word {
 #[derive(Debug, Default)]
 pub(super) struct Own {
     pub state: LifeState,
-    /// The claim that this process has made and that still stands, and the record that holds it.
-    claim: Option<(Signed<Life>, LogIndex)>,
+    /// The claim that this process has made and that still stands.
+    claim: Option<Signed<Life>>,
+    /// The records before this hold its latest claim.
+    pub claimed_by: LogIndex,
     /// This is never logged, since a copy of the log would say it too.
     word: Word,
     /// Whether records may have been lost since this process last ran on the store.
     is_cut: bool,
     pub entropy: Digest,
+}
+
+impl Own {
+    /// A random number in `span`.
+    pub fn draw(&mut self, span: Range<u64>) -> u64 {
+        self.entropy = Digest::of(&[&self.entropy.0]);
+        let bytes = self.entropy.0.first_chunk();
+        let random = u64::from_le_bytes(*bytes.expect("a hash has eight bytes"));
+        span.start + random % (span.end - span.start)
+    }
 }
 
 /// What a process knows of its life, and its log does not. It outlives the loading of a checkpoint.
@@ -111,26 +128,18 @@ impl Safety {
     pub fn life(&self) -> Option<Life> {
         match self.is_admitted() {
             true => Some(self.admitted_life()),
-            false => self
-                .lives
-                .own
-                .claim
-                .as_ref()
-                .map(|(claim, _)| claim.statement),
+            false => self.lives.own.claim.as_ref().map(|claim| claim.statement),
         }
     }
 
     /// The claim to that life, once no crash can make the store forget it.
     pub fn claim(&self) -> Option<&Signed<Life>> {
         let own = &self.lives.own;
-        if self.is_admitted() {
-            return own.state.admitted.as_ref();
-        }
-        let durable = own
-            .claim
-            .as_ref()
-            .filter(|(_, record)| *record < self.wal.synced());
-        durable.map(|(claim, _)| claim)
+        let claim = match self.is_admitted() {
+            true => &own.state.admitted,
+            false => &own.claim,
+        };
+        (claim.as_ref()).filter(|_| own.claimed_by <= self.wal.synced())
     }
 
     /// Whether another process has claimed a life above any of this store's.
@@ -169,18 +178,24 @@ impl Safety {
         self.become_lost(loss);
     }
 
-    /// Ends a start, after any [doubt](Self::doubt_disk).
+    /// Ends a start, after any [doubt](Self::doubt_disk). One that lacks [its keeper](crate::Replay::has_its_keeper) must have doubted.
     pub fn judge_life(&mut self, is_copy: bool, word: Word) {
         self.lives.own.word = word;
-        if is_copy || self.life_stage() == LifeStage::Lost {
+        let is_new = self.lives.own.state.keeper == Keeper::None;
+        if is_copy || self.life_stage() == LifeStage::Lost || (is_new && self.is_upgraded()) {
             self.break_descent();
+        }
+        if word == Word::Alone {
+            self.undo_possible_loss();
         }
 
         let state = &self.lives.own.state;
-        let has_changed_anchor =
-            state.admitted.is_some() && state.was_anchored != self.wal.is_anchored();
-        if !state.claimed.is_empty() || state.descent != Descent::Direct || has_changed_anchor {
+        if !state.claimed.is_empty() || state.descent != Descent::Direct {
             self.doubt_disk(false);
+        }
+        if is_new && self.is_admitted() {
+            self.lives.own.state.keeper = self.present_keeper();
+            self.log_life();
         }
     }
 
@@ -188,7 +203,7 @@ impl Safety {
     pub fn kept_life(&self) -> KeptLife {
         let Own { claim, word, .. } = &self.lives.own;
         KeptLife {
-            claim: claim.as_ref().map(|(claim, _)| claim.statement),
+            claim: claim.as_ref().map(|claim| claim.statement),
             word: *word,
         }
     }
@@ -200,7 +215,7 @@ impl Safety {
         }
         self.lives.own.word = self.lives.own.word.max(kept.word);
         if kept.claim == Some(self.latest_life()) && !self.is_superseded() {
-            self.lives.own.claim = Some((self.sign(self.latest_life()), LogIndex(0)));
+            self.lives.own.claim = Some(self.sign(self.latest_life()));
         }
     }
 }
@@ -272,11 +287,7 @@ impl Safety {
         };
 
         let own = &mut self.lives.own;
-        own.entropy = Digest::of(&[&own.entropy.0]);
-        let random =
-            u64::from_le_bytes(*own.entropy.0.first_chunk().expect("a hash has eight bytes"));
-        let span = if jumps { JUMP } else { STEP };
-        let number = highest.number() + span.start + random % (span.end - span.start);
+        let number = highest.number() + own.draw(if jumps { JUMP } else { STEP });
         let Some(life) = Life::new(highest.generation(), number) else {
             return;
         };
@@ -286,18 +297,27 @@ impl Safety {
             own.state.descent = Descent::Jumped;
         }
         self.log_life();
-        let record = self.rename_feed(life);
-        self.lives.own.claim = Some((self.sign(life), record));
+        self.rename_feed(life);
+        self.lives.own.claim = Some(self.sign(life));
+        self.lives.own.claimed_by = self.wal.end();
     }
 
     /// Its claim is admitted. Earlier lives may have signed ballots up to `closed_turn`.
     pub(super) fn admit_life(&mut self, now: Instant, closed_turn: u64) {
+        let keeper = self.present_keeper();
         let own = &mut self.lives.own;
-        let (claim, _) = own.claim.take().expect("it has claimed a life");
+        let claim = own.claim.take().expect("it has claimed a life");
         own.word = Word::None;
+        let mut left_rows = std::mem::take(&mut own.state.left_rows);
+        if let Keeper::Row(row) = own.state.keeper
+            && own.state.keeper != keeper
+        {
+            left_rows.push(row);
+        }
         own.state = LifeState {
             admitted: Some(claim),
-            was_anchored: self.wal.is_anchored(),
+            keeper,
+            left_rows,
             closed_turn,
             ..LifeState::default()
         };

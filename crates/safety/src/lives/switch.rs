@@ -5,7 +5,7 @@
 //! be too many for the rest to open the roster, so a process of any stage votes to. Once it is open, they take new lives.
 //!
 //! A recovery may hear only peers that have yet to learn of finality. Those hold no floors. It ends in life 0, which it shares with
-//! any other process that still runs there: see `journal/decisions/building-lineups.md`.
+//! any other process that still runs there, until it [leaves](super::leaving).
 
 use crate::Safety;
 use lantern_protocol::{Protocol, wire::Phase};
@@ -22,10 +22,16 @@ impl Safety {
         !self.is_switching() && !self.has_lineups()
     }
 
-    /// That roster has just opened. A lost store must jump, and so must a copy, which an anchored start has logged only as a doubt.
+    /// That roster has just opened. No tenure is checked from now on, so only a process that votes goes on in life 0. Any other
+    /// store may be one that a successor has replaced.
     pub(crate) fn on_lineups_opened(&mut self) {
-        if self.phase() == Phase::Recovering || (self.is_doubting() && self.wal.is_anchored()) {
+        if self.phase() != Phase::Voting || self.is_calling_roll() {
             self.break_descent();
+            return self.doubt_life();
         }
+        let keeper = self.present_keeper();
+        let state = &mut self.lives.own.state;
+        (state.keeper, state.is_leaving) = (keeper, true);
+        self.log_life();
     }
 }

@@ -88,7 +88,7 @@ impl Cluster {
         let entropy = self.dice.bytes();
         let leaving = self.last_leaving(validator);
         let host = self.host_mut(validator);
-        (host.shuns_anchor, host.enrolled_after) = (false, Some(leaving));
+        host.enrolled_after = Some(leaving);
         let end = end_of_log(host.disk.end(), host.disk.latest_first());
         let standing = standing_at_enrolment(Row::Empty, end, host.testimony);
         if standing == Standing::Old {
@@ -107,8 +107,17 @@ impl Cluster {
             row = Row::Held(mark.head_at(LogIndex(end)), 0);
         }
 
+        self.set_up_anchor(validator);
+        self.server(validator).row = row;
+        if was_running {
+            self.start(validator);
+        }
+    }
+
+    /// Gives a validator an empty table, as `lantern anchor setup` does, and names that in its settings. Only lineups allow that.
+    pub fn set_up_anchor(&mut self, validator: ValidatorId) {
         let server = Server {
-            row,
+            row: Row::Empty,
             version: Digest::default(),
             run: Digest::default(),
             is_down: false,
@@ -117,9 +126,12 @@ impl Cluster {
             last_holder: validator,
         };
         self.anchors.insert(validator, server);
-        if was_running {
-            self.start(validator);
-        }
+        self.name_anchor(validator);
+    }
+
+    /// Undoes [`Self::forget_anchor`].
+    pub fn name_anchor(&mut self, validator: Party) {
+        self.host_mut(validator).shuns_anchor = false;
     }
 
     /// What each peer in reach would show a command of `validator`'s tenures.
@@ -256,10 +268,7 @@ impl Cluster {
         let host = self.host_mut(validator);
         let is_reload = !matches!(loaded.load, Load::Start);
         let entropy = loaded.identity.entropy;
-        let mut anchoring = Anchoring::new(host.testimony, host.trusts_disk, is_reload, entropy);
-        if host.is_copy {
-            anchoring.doubt_copy();
-        }
+        let anchoring = Anchoring::new(host.testimony, host.trusts_disk, is_reload, entropy);
 
         // A snapshot of memory believes that it still holds the row.
         let believed = (loaded.restore.head()).filter(|_| matches!(loaded.load, Load::Memory(_)));
@@ -375,7 +384,6 @@ impl Cluster {
                 self.after(validator, self.conditions.sync, AnchorTask::Ask(Some(swap)));
             }
             Step::Hold(held) => {
-                host.is_copy = false;
                 let running = Hold::Running {
                     holder: held.holder,
                     is_asking: false,

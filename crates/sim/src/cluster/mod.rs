@@ -145,6 +145,8 @@ pub struct Cluster {
     pub allows_lineups: bool,
     /// Whether every vote to open a roster is lost, which keeps a final one from opening.
     pub loses_votes_to_open: bool,
+    /// Whether validators' requests to finish each other's locks are lost, which keeps a lock with those who voted.
+    pub loses_finishing: bool,
 }
 
 impl Cluster {
@@ -196,6 +198,7 @@ impl Cluster {
             narrates: false,
             allows_lineups: false,
             loses_votes_to_open: false,
+            loses_finishing: false,
         };
         for validator in cluster.validators() {
             cluster.add_machine(validator);

@@ -117,6 +117,11 @@ impl Cluster {
             signatures: self.signers_with_liars(&ballot).map(sign).collect(),
             lineup: ballot.lineup,
         };
+        self.show_proof(liar, to, proved);
+    }
+
+    /// Has a `liar` show one validator any proof.
+    pub fn show_proof(&mut self, liar: ValidatorId, to: Party, proved: ProvedRoster) {
         let reply = Reply::Rosters(Box::new(RosterPage {
             rank: proved.rank(),
             rosters: vec![proved],

@@ -80,7 +80,9 @@ impl Cluster {
     ) {
         self.watch_ask(from, ask);
         let opens = matches!(&ask.request, Request::Ballot(it) if it.statement.step == Step::Open);
-        if opens && self.loses_votes_to_open {
+        let finishes = matches!(ask.request, Request::Finish(_) | Request::Vote(_))
+            && self.party_state(from).host.is_some();
+        if (opens && self.loses_votes_to_open) || (finishes && self.loses_finishing) {
             return;
         }
         let action: Box<dyn Fn(Caller) -> Action> = match ask.request {

@@ -42,7 +42,11 @@ fn standby(cluster: &mut Cluster, seat: ValidatorId) -> Party {
 }
 
 /// Whether two honest `processes`, each with its seat, and the liar certify Alice's payment of all her money, under any lineup.
-fn certify(cluster: &mut Cluster, processes: [(ValidatorId, Party); 2], payee: usize) -> bool {
+pub(super) fn certify(
+    cluster: &mut Cluster,
+    processes: [(ValidatorId, Party); 2],
+    payee: usize,
+) -> bool {
     let highest = cluster.lineup();
     let choices = processes.map(|(seat, process)| {
         cluster.divert(cluster.client(), process);

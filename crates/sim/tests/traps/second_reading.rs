@@ -7,14 +7,14 @@ use super::{
     *,
 };
 use lantern_protocol::{
-    Life, Protocol, Roster,
+    Protocol, Roster,
     wire::{Reply, Request, RequestError},
 };
 use lantern_sim::{Conditions, Party};
 use std::collections::BTreeSet;
 
 /// Starts `process`, and cuts everyone off as soon as it votes, so that no peer gets a position that it has signed.
-fn joins_unheard(cluster: &mut Cluster, process: Party) {
+pub(super) fn joins_unheard(cluster: &mut Cluster, process: Party) {
     cluster.start(process);
     joins(cluster, process);
     scatter(cluster);
@@ -22,9 +22,9 @@ fn joins_unheard(cluster: &mut Cluster, process: Party) {
 }
 
 /// That `process` of seat 0, validator 1 and the liar certify Alice's payment to the shop. No validator hears of that.
-fn pays_the_shop(cluster: &mut Cluster, process: Party) {
+pub(super) fn pays_the_shop(cluster: &mut Cluster, process: Party) {
     cluster.divert(cluster.client(), process);
-    let lives = [life(cluster, process), Life::ZERO, Life::ZERO, Life::ZERO];
+    let lives = [process, 1, 2, LIAR].map(|it| life(cluster, it));
     let payment = cluster.founding.transfer(ALICE, 0, SHOP, 100);
     let batch = cluster.batch_under(Lineup::new(0, lives), &[payment]);
     let certificate = cluster.collect(&batch, &[0, 1], &[LIAR]);
@@ -32,7 +32,7 @@ fn pays_the_shop(cluster: &mut Cluster, process: Party) {
 }
 
 /// Whether that `process` of seat 0 certifies a rival with validator 2 and the liar, whom alone it reaches.
-fn pays_the_rival(cluster: &mut Cluster, process: Party) -> bool {
+pub(super) fn pays_the_rival(cluster: &mut Cluster, process: Party) -> bool {
     cluster.divert(cluster.client(), process);
     cluster.cut(process, 1);
     for peer in [2, LIAR] {
@@ -41,43 +41,6 @@ fn pays_the_rival(cluster: &mut Cluster, process: Party) -> bool {
     }
     cluster.run_until(60_000, |it| it.is_voting(process));
     spends_again(cluster, &[0, 2], &[LIAR])
-}
-
-/// Validator 0 is restarted without its anchor, and pays the shop. A clone from before that then starts with the anchor.
-fn dropping_an_anchor(has_left_life_0: bool) {
-    let mut cluster = Cluster::anchored(founding_of_four().with_lineups());
-    cluster.run(10_000);
-    if has_left_life_0 {
-        recovers(&mut cluster, 0);
-        cluster.run(2_000);
-    }
-    cluster.crash(0);
-    let backup = cluster.disk(0).clone();
-    cluster.forget_anchor(0);
-    joins_unheard(&mut cluster, 0);
-    pays_the_shop(&mut cluster, 0);
-    cluster.crash(0);
-
-    let clone = cluster.add_twin(0);
-    cluster.roll_back_in_silence(clone, backup);
-    cluster.reboot(clone);
-    cluster.start(clone);
-    assert!(
-        !pays_the_rival(&mut cluster, clone),
-        "money was spent twice"
-    );
-}
-
-#[test]
-fn a_validator_that_drops_its_anchor_takes_a_new_life() {
-    dropping_an_anchor(true);
-}
-
-/// Bug Z4060.
-#[test]
-#[should_panic(expected = "money was spent twice")]
-fn so_does_one_that_is_still_in_life_0() {
-    dropping_an_anchor(false);
 }
 
 /// Bug Z4061. Validator 2 holds the floor that ends the first process's life. With the liar, those two are a quorum.
@@ -135,7 +98,6 @@ fn a_word_about_the_disk_does_not_undo_a_takeover_that_raced_its_claim() {
 
 /// Bug Z4062.
 #[test]
-#[should_panic(expected = "money was spent twice")]
 fn nor_one_by_a_copy_that_has_no_anchor() {
     a_takeover_during_a_claim(true);
 }

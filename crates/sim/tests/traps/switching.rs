@@ -6,10 +6,10 @@ use super::{
     reboots::{reboot, spends_again},
     *,
 };
-use lantern_protocol::{Life, Protocol, Roster, Step, wire::RequestError};
+use lantern_protocol::{Protocol, Roster, Step, wire::RequestError};
 use lantern_sim::Conditions;
 
-fn upgraded(is_anchored: bool) -> Cluster {
+pub(super) fn upgraded(is_anchored: bool) -> Cluster {
     let mut cluster = Cluster::stopped(founding_of_four(), Conditions::default(), 0);
     cluster.allows_lineups = true;
     if is_anchored {
@@ -20,7 +20,7 @@ fn upgraded(is_anchored: bool) -> Cluster {
     cluster
 }
 
-fn approve(cluster: &mut Cluster) {
+pub(super) fn approve(cluster: &mut Cluster) {
     let protocol = Protocol::LINEUPS;
     let draft = Roster {
         protocol,
@@ -29,12 +29,17 @@ fn approve(cluster: &mut Cluster) {
     ALL.iter().for_each(|&id| cluster.approve(id, Some(&draft)));
 }
 
-fn has_lineups(cluster: &Cluster, id: ValidatorId) -> bool {
+pub(super) fn has_lineups(cluster: &Cluster, id: ValidatorId) -> bool {
     cluster.is_running(id) && cluster.validator(id).safety().has_lineups()
 }
 
+/// Whether it is beyond life 0, and beyond the name under which a voter leaves that.
+fn has_started_a_life(cluster: &Cluster, id: ValidatorId) -> bool {
+    life(cluster, id).number() > 1 << 42
+}
+
 #[track_caller]
-fn all_vote_in_version_2(cluster: &mut Cluster) {
+pub(super) fn all_vote_in_version_2(cluster: &mut Cluster) {
     let is_done = |it: &Cluster| {
         ALL.iter()
             .all(|&id| has_lineups(it, id) && it.is_voting(id))
@@ -71,10 +76,10 @@ fn voters_go_on_in_life_0_and_a_later_lost_disk_takes_a_life() {
             cluster.run(200);
         }
         all_vote_in_version_2(&mut cluster);
-        assert!(ALL.iter().all(|&id| life(&cluster, id) == Life::ZERO));
+        assert!(!ALL.iter().any(|&id| has_started_a_life(&cluster, id)));
 
         recovers(&mut cluster, 0);
-        assert!(life(&cluster, 0) > Life::ZERO);
+        assert!(has_started_a_life(&cluster, 0));
         all_vote_in_version_2(&mut cluster);
     }
 }
@@ -95,9 +100,9 @@ fn a_recovery_that_the_switch_overtakes_still_gets_its_locks() {
         approve(&mut cluster);
         all_vote_in_version_2(&mut cluster);
         assert!(!spends_again(&mut cluster, &[0, 2], &[LIAR]));
-        lives.push(life(&cluster, 0));
+        lives.push(has_started_a_life(&cluster, 0));
     }
-    assert!(lives[0] > Life::ZERO && lives[8] == Life::ZERO, "{lives:?}");
+    assert!(lives[0] && !lives[8], "{lives:?}");
 }
 
 #[test]
@@ -107,7 +112,7 @@ fn a_reboot_of_all_between_final_and_open_needs_nobody() {
     ALL.iter().for_each(|&id| reboot(&mut cluster, id));
     cluster.loses_votes_to_open = false;
     all_vote_in_version_2(&mut cluster);
-    assert!(ALL.iter().all(|&id| life(&cluster, id) > Life::ZERO));
+    assert!(ALL.iter().all(|&id| has_started_a_life(&cluster, id)));
 }
 
 #[test]
@@ -123,7 +128,7 @@ fn no_recovery_by_fences_ends_once_the_roster_is_final() {
     assert_eq!(cluster.validator(0).safety().peers_reported(), 3);
     cluster.loses_votes_to_open = false;
     all_vote_in_version_2(&mut cluster);
-    assert!(life(&cluster, 0) > Life::ZERO);
+    assert!(has_started_a_life(&cluster, 0));
 }
 
 #[test]

@@ -131,7 +131,7 @@ impl Joining {
 
     /// Version 2 has just opened. Whatever waited under the old rules starts again under these.
     pub fn on_switch(&mut self, replica: &Replica, net: &mut Net) {
-        if !replica.is_voting() || replica.safety().is_calling_roll() {
+        if !replica.is_voting() {
             self.has_ended = true;
             net.reload_at_once(replica);
         }
@@ -161,7 +161,7 @@ impl Joining {
         let safety = replica.safety();
         let turn = replica.now().wall.0 / replica.network().parameters().checkpoint_turn_ms;
         let wants_reports = match safety.life_stage() {
-            LifeStage::Voting => safety.closed_turn() > turn,
+            LifeStage::Voting => safety.closed_turn() > turn || safety.is_leaving_life_0(),
             stage => stage != LifeStage::Restarting,
         };
         let is_active = wants_reports || !replica.is_voting() || safety.is_calling_roll();
@@ -189,6 +189,7 @@ impl Joining {
             self.end_start(replica);
             replica.claim_life();
         }
+        replica.try_take_name();
         if replica.safety().is_doubting() {
             self.try_doubters(replica);
         }
