@@ -33,6 +33,7 @@ fn claiming(stage: LifeStage) -> Safety {
             .unwrap();
     }
     let mut safety = replay.finish(WallTime(1));
+    safety.lives.own.state.keeper = super::keeper::Keeper::Witness;
     safety.doubt_disk(false);
     safety.judge_life(
         false,
