@@ -40,6 +40,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Building lineups](decisions/building-lineups.md) | Which of its rules are in the code, where they depart from it, and what liars who claim cost. | Being built |
 | [Lineups: the readings](decisions/lineups-readings.md) | Thirty flaws that two fresh readers found in that design. | A record |
 | [Lineups: the model](decisions/lineups-model.md) | How far that design is checked, and what is only argued. | Holds |
+| [Founding again](decisions/founding-again.md) | After more than `f` lost disks, a new network begins from all that can be proved. No loss is accepted. | Holds |
 | [Tenures without clocks](decisions/tenures-without-clocks.md) | Twins and key files are ordered by tenures, and not by clocks. | Partly holds |
 | [Taking the gate out](decisions/taking-the-gate-out.md) | The gate was switched on, broken by its tester, and removed. | Holds |
 | [Seals that are receipts](decisions/seals-that-are-receipts.md) | The attempt at L2: a seal that is itself a receipt. | Replaced |

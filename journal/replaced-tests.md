@@ -1877,3 +1877,12 @@ New test files, but for `spares.rs`. Most additions to old ones, such as `seeds.
 
 - `a_validator_that_drops_its_anchor_takes_a_new_life` and `so_does_one_that_is_still_in_life_0` are one test in `traps/keepers.rs`. It runs both cases, and an upgraded seat.
 - Four tests in `traps/switching.rs` asked whether a life was 0, to tell a voter that went on from one that was admitted anew. A voter now takes a name below 2⁴², so they ask whether it is above that.
+## Founding again
+
+`recover --accept-loss` is gone, [since it forks the ledger](decisions/founding-again.md).
+
+| Test | What became of it |
+|---|---|
+| `two_lost_disks_of_four_come_back_…`, `a_real_network_accepts_no_loss…`, `a_store_that_has_accepted_a_loss_…`, `an_accepted_loss_can_be_trusted_…`, and Z2141's script | Deleted with the command. `cli/tests/validator/founding.rs` tests what replaces it |
+| `come_back_from_backup` in `backups.rs` | It makes the same demands of `recover`. In place of paying on the old network, it demands that `genesis balances` finds just as many transfers |
+| `any_harm_to_any_file_…`, `a_store_that_has_lost_a_small_file_…` | They demanded that accepting a loss be refused. They now demand that `recover` names what it set aside, and that a merge is whole or says that it is not |

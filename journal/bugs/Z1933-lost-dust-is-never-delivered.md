@@ -1,6 +1,6 @@
 # Z1933: Dust that the ledger has lost fails `/health` for good
 
-> 2027-01-09, `8c27150a`. Rank 3. **Partly fixed.**
+> 2027-01-09, `8c27150a`. Rank 3. **Closed,** since [no loss is accepted now](../decisions/founding-again.md). What this page leaves open remains only where an earlier release accepted one.
 
 **Found by** a model, as a tester of `d4ce3c25`, by reading. The test below confirmed it.
 

@@ -1,6 +1,6 @@
 # Z2141: After an accepted loss, one store from before it reverses later payments at every validator
 
-> 2027-01-09, `aade21d3`. Rank 1. **Closed on real networks,** unless an earlier release has accepted a loss there.
+> 2027-01-09, `aade21d3`. Rank 1. **Closed,** since [no loss is accepted now](../decisions/founding-again.md). What this page leaves open remains only where an earlier release accepted one.
 
 A model found it, as a tester of real processes.
 
@@ -13,7 +13,7 @@ A model found it, as a tester of real processes.
 1. A validator refuses a checkpoint in which any sender is behind its own checkpoint. That stops the tester's story, but is not enough. The old history may be ahead for every sender, the new one may have no checkpoint yet, and the old store still answers.
 2. So a real network does not fork. `recover --accept-loss` refuses unless `n − q + 1` peers vote, where `q` is a quorum. Every checkpoint was signed by one of those, whose store is whole, and the doubt that follows takes on all that they hold. A liar among them can still hide one, as it can hide a payment: that is more than `f` faults.
 
-**What is left.** [The tester's script](../../check/open-bugs/validators/z2141_an_old_store_reverses_new_payments.py) runs on a test network, and **still exits with 1.** The other three keep the 600 payments, and the slot gets no second receipt. But the restored validator votes with the old ledger, and so counts among the `f`.
+**What is left.** The tester's script, last in `1ae1ef63`, still showed it on a test network. The other three keep the 600 payments, and the slot gets no second receipt. But the restored validator votes with the old ledger, and so counts among the `f`.
 
 **What we rejected.** Refusing the command always would end a network of four for two damaged logs. Judging by a checkpoint's time fails once a fast clock has dated one.
 

@@ -1,6 +1,6 @@
 # Z2142: After an accepted loss, a shop expired an invoice that was paid in time
 
-> 2027-01-09, `aade21d3`. Rank 2. **Partly fixed.**
+> 2027-01-09, `aade21d3`. Rank 2. **Closed,** since [no loss is accepted now](../decisions/founding-again.md). What this page leaves open remains only where an earlier release accepted one.
 
 **Found by** a model, as a tester of the operator's tools.
 

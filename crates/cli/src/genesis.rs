@@ -7,6 +7,7 @@
 mod assemble;
 pub mod balances;
 mod descriptor;
+mod remains;
 mod verify;
 
 use crate::output::Output;
@@ -27,6 +28,8 @@ pub enum Args {
     Assemble(assemble::Args),
     /// Step 3, each operator: check a network folder, and learn the network's id
     Verify(verify::Args),
+    /// After more than f disks are lost: work out opening balances from the old network's stores, vaults and receipts
+    Balances(remains::Args),
 }
 
 pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
@@ -34,6 +37,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
         Args::Describe(args) => descriptor::run(args, out),
         Args::Assemble(args) => assemble::run(args, out),
         Args::Verify(args) => verify::run(args, out),
+        Args::Balances(args) => remains::run(args, out),
     }
 }
 

@@ -2,12 +2,9 @@
 
 use crate::{options::choose_passphrase, output::Output};
 use lantern_net::KeyFile;
-use lantern_node::{Config, Holding, Loss, Recovered};
+use lantern_node::{Config, Holding, Recovered};
 use serde_json::json;
-use std::{
-    io::{IsTerminal as _, stdin},
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,15 +26,6 @@ pub struct RunArgs {
     args: Args,
     #[command(subcommand)]
     command: Option<Command>,
-}
-
-#[derive(clap::Args)]
-pub struct RecoverArgs {
-    #[command(flatten)]
-    args: Args,
-    /// Give up a recovery that waits for others that have lost their disks too. What only those disks knew may be spent again
-    #[arg(long)]
-    accept_loss: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -107,14 +95,8 @@ fn set_passphrase(key: &Path, passphrase: Option<&str>, out: Output) -> anyhow::
     Ok(())
 }
 
-pub async fn recover(
-    RecoverArgs { args, accept_loss }: RecoverArgs,
-    out: Output,
-) -> anyhow::Result<()> {
+pub fn recover(args: Args, out: Output) -> anyhow::Result<()> {
     let config = args.load()?;
-    if accept_loss {
-        return give_up(&config, out).await;
-    }
     let Recovered {
         validator,
         repairs,
@@ -131,27 +113,6 @@ pub async fn recover(
             "{}\nValidator {validator} will recover at its next start, and votes again once it has caught up.\n\
              Start it with `lantern validator`.",
             lines.join("\n")
-        ),
-    );
-    Ok(())
-}
-
-async fn give_up(config: &Config, out: Output) -> anyhow::Result<()> {
-    let loss = Loss::weigh(config).await?;
-    let (validator, holding) = (loss.validator, loss.holding);
-    let state =
-        describe(holding) + " It goes on from those, and from whatever its peers still hold.";
-    if stdin().is_terminal() && !out.json {
-        eprint!("{state}\nAny other payment is given up. Type yes to go on: ");
-        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
-        anyhow::ensure!(answer.trim() == "yes", "the loss was not accepted");
-    }
-    loss.accept()?;
-    out.print(
-        &json!({ "validator": validator, "store": config.store, "ledger": holding }),
-        format_args!(
-            "{state}\nValidator {validator} will doubt its disk at its next start, and votes once all the others have answered.\n\
-             A payment that only the lost disks knew of may then be spent again. To take this back, run `lantern recover`."
         ),
     );
     Ok(())

@@ -26,20 +26,11 @@ pub enum Error {
     )]
     BlobLost,
     #[error(
-        "this store is not in the middle of a recovery, so there is no loss to accept; start the validator first, and see whether it stays `recovering`"
-    )]
-    NotRecovering,
-    #[error(
         "this store has accepted a loss, and waits for whatever the other stores hold; have every operator whose validator \
          is `recovering` accept it too. Only if a validator will never return, and all that run have accepted, add \
          --despite-loss: payments that only its store knew could then be spent again"
     )]
     AcceptedLoss,
-    #[error(
-        "only {voters} other validators answer that they vote, and it takes {needed} to be sure of every checkpoint; one that was \
-         given up could later reverse new payments. Nothing has changed: bring back the validators that still have their stores"
-    )]
-    MayFork { voters: usize, needed: usize },
     #[error(
         "the store is on the volume at {}, which is not mounted; nothing has changed, so mount it. If the store has moved off that \
          volume for good, delete the line `volume` from the key file",
@@ -59,17 +50,6 @@ pub enum Error {
     BeganEmpty(PathBuf),
     #[error("{1}, at record {0}; check the disk before starting again")]
     Unusable(u64, lantern_store::Error),
-    #[error(
-        "this store lacks blobs of its checkpoint, so it has no ledger to go on from; add them to `blobs` from another \
-         backup or another validator's store, or restore another backup"
-    )]
-    NoLedger,
-    #[error(
-        "{} was set aside as damaged, and may hold payments that this ledger lacks; restore another backup, or if \
-         another validator has them or they must be given up, move that folder out of the store and run this again",
-        .0.display()
-    )]
-    SetAside(PathBuf),
     #[error("cannot use the witness at {}: {}", .0.display(), .1)]
     Witness(PathBuf, &'static str),
     #[error(transparent)]

@@ -9,7 +9,7 @@ use lantern_net::{Dialer, Frame};
 use lantern_protocol::{
     Millis, Signed, Verify as _, decode,
     time::WallTime,
-    wire::{ASK_TENURES, Phase, Reply, ReplyFrame, Request, RequestError, RequestFrame, Tenure},
+    wire::{ASK_TENURES, Reply, ReplyFrame, Request, RequestError, RequestFrame, Tenure},
 };
 use lantern_validator_rules::Identity;
 use std::time::Duration;
@@ -28,8 +28,6 @@ pub(crate) struct Holdings {
     greatest: Vec<Tenure>,
     /// The greatest of all that has no anchor.
     pub unanchored: Option<Tenure>,
-    /// How many of those peers vote, and so have whole stores.
-    pub voters: usize,
 }
 
 impl Holdings {
@@ -96,21 +94,18 @@ impl Holdings {
     async fn after(files: &Files, peers: &[Dialer], request: &Request) -> Self {
         let ask = |peer| timeout(PATIENCE, held_by(files, peer, request));
         let answers = join_all(peers.iter().map(ask));
-        let (votes, answers): (Vec<bool>, Vec<_>) =
-            answers.await.into_iter().flatten().flatten().unzip();
+        let answers = Vec::from_iter(answers.await.into_iter().flatten().flatten());
         let greatest = |held: &Vec<Tenure>| held.iter().copied().max().unwrap_or_default();
         let unanchored = answers.iter().flatten().filter(|it| !it.is_anchored);
         Self {
             greatest: answers.iter().map(greatest).collect(),
             unanchored: unanchored.copied().max(),
-            voters: votes.into_iter().filter(|&it| it).count(),
             answers,
         }
     }
 }
 
-/// Whether `peer` votes, and the tenures that it holds in our name.
-async fn held_by(files: &Files, peer: &Dialer, request: &Request) -> Option<(bool, Vec<Tenure>)> {
+async fn held_by(files: &Files, peer: &Dialer, request: &Request) -> Option<Vec<Tenure>> {
     let Identity { network, me, .. } = &files.identity;
     let mut connection = peer.connect().await.ok()?;
     loop {
@@ -121,12 +116,11 @@ async fn held_by(files: &Files, peer: &Dialer, request: &Request) -> Option<(boo
         match answer.reply {
             Reply::Rejected(RequestError::Busy) => sleep(PAUSE).await,
             // It runs a build from before anchors.
-            Reply::Rejected(RequestError::NotKept) => return Some((false, Vec::new())),
+            Reply::Rejected(RequestError::NotKept) => return Some(Vec::new()),
             Reply::Tenures(tenures) => {
                 let ours = (tenures.held.iter())
                     .filter(|it| it.signer == *me && it.verify(network).is_ok());
-                let ours = ours.map(|it| it.statement).collect();
-                return Some((tenures.phase == Phase::Voting, ours));
+                return Some(ours.map(|it| it.statement).collect());
             }
             _ => return None,
         }

@@ -1,16 +1,14 @@
-//! What an operator does about lost disks: declare a restored store old, and give up a recovery that can never end.
+//! `lantern recover`: an operator declares a restored store old.
 //!
-//! Both load the store as a start would, so that the operator sees which ledger it holds.
+//! It loads the store as a start would, so that the operator sees which ledger it holds.
 
 use crate::{
     Config, Error, Repair,
-    farewell::Holdings,
-    files::{Files, LARGEST_SEGMENT, record},
+    files::{Files, record},
     hub::Hub,
     restore::{Replayed, replayed},
-    salvage::{Salvage, read, rosters_from},
+    salvage::{Salvage, read},
     witness::WitnessFile,
-    writer,
 };
 use lantern_protocol::ValidatorId;
 use lantern_store::{LogReader, Store};
@@ -80,75 +78,6 @@ fn has_never_voted(log: &LogReader) -> bool {
         Some(Record::Recovery(state)) => state.is_recovering(),
         Some(_) => true,
     })
-}
-
-/// A recovery that could be given up. Its store is locked meanwhile.
-pub struct Loss {
-    /// Whose store it is.
-    pub validator: ValidatorId,
-    /// The ledger that it would go on from, with whatever its peers have.
-    pub holding: Holding,
-    loaded: Replayed,
-    accepting: Record,
-}
-
-impl Loss {
-    /// Fails unless a recovery is under way, and the ledger has all that the store's folder could give it.
-    pub async fn weigh(config: &Config) -> Result<Self, Error> {
-        let files = Files::load(config)?;
-        let store = Arc::new(Store::lock_existing(files.setup.clone())?);
-        check_nothing_forks(config, &files, &store).await?;
-        let loaded = match load(config, &files, &store, &mut Salvage::new(config, &store)) {
-            Err(Error::BlobLost) => return Err(Error::NoLedger),
-            loaded => loaded?,
-        };
-        if let Some(folder) = store.set_aside()?.pop() {
-            return Err(Error::SetAside(folder));
-        }
-
-        let log = &loaded.storage.log;
-        let accepting = Record::accepting_loss(log.held().rev().map_while(|at| read(log, at)));
-        Ok(Self {
-            validator: files.identity.me,
-            holding: Holding::of(&loaded),
-            accepting: accepting.ok_or(Error::NotRecovering)?,
-            loaded,
-        })
-    }
-
-    /// Turns the recovery into a doubt, in which others that doubt count too.
-    pub fn accept(mut self) -> Result<(), Error> {
-        for record in self.rosters().iter().chain([&self.accepting]) {
-            writer::append(&mut self.loaded.log, record);
-        }
-        Ok(self.loaded.log.sync()?)
-    }
-
-    /// Each checkpoint logs the rosters again, but a backup's log may end before that. No peer may have them, so they are
-    /// taken from the time of the checkpoint before.
-    fn rosters(&self) -> Vec<Record> {
-        let (log, network) = (&self.loaded.storage.log, &self.loaded.storage.hub.network);
-        let reach = (network.parameters().checkpoint_bytes.max(LARGEST_SEGMENT)).saturating_mul(5);
-        let recent = (log.held().rev()).take_while(|&index| log.bytes_from(index) <= reach);
-        let from = recent.last().unwrap_or(log.held().end);
-        Vec::from_iter(rosters_from(log, from).map(Record::Roster))
-    }
-}
-
-/// A checkpoint that was given up stays valid, and a backup or an old machine can bring it back over later payments. So a real
-/// network gives none up: every quorum must include a peer that still votes.
-async fn check_nothing_forks(config: &Config, files: &Files, store: &Store) -> Result<(), Error> {
-    let network = &files.identity.network;
-    if network.genesis().test {
-        return Ok(());
-    }
-    let peers = files.peers(config, store, Some(&files.identity.key))?;
-    let voters = Holdings::ask(files, &peers).await.voters;
-    let needed = network.size() - network.quorum() + 1;
-    match voters >= needed {
-        true => Ok(()),
-        false => Err(Error::MayFork { voters, needed }),
-    }
 }
 
 fn load(

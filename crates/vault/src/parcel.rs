@@ -36,6 +36,11 @@ impl Parcel {
     /// More than a full parcel and the largest entry.
     pub(crate) const MAX_BYTES: usize = 4 * FULL_BYTES;
 
+    /// Whether a file that begins with `bytes` is a parcel.
+    pub fn begins(bytes: &[u8]) -> bool {
+        bytes.starts_with(HEADER)
+    }
+
     /// Adds an entry. The parcel must not be full.
     pub fn push(&mut self, entry: Entry) {
         let bytes = encode(&Record::Learnt(Arc::new(entry)));

@@ -84,16 +84,20 @@ fn rows(path: &Path, money: Money<'_>, out: Output) -> Result<Vec<(Address, u64)
     })
 }
 
-/// An address that has no key must be the stake of an account that is listed too.
-fn check_spendable(rows: &[(Address, u64)]) -> Result<()> {
+/// The addresses that have no key, and are not the stake of an account that is listed too.
+pub fn unspendable(rows: &[(Address, u64)]) -> HashSet<Address> {
     let addresses = || rows.par_iter().map(|(address, _)| *address);
     let keyless: HashSet<_> = addresses().filter(|address| !address.is_point()).collect();
     if keyless.is_empty() {
-        return Ok(());
+        return keyless;
     }
     let stakes = addresses().map(|address| address.stake_address());
     let stakes: HashSet<_> = stakes.filter(|stake| keyless.contains(stake)).collect();
-    match keyless.difference(&stakes).min() {
+    &keyless - &stakes
+}
+
+fn check_spendable(rows: &[(Address, u64)]) -> Result<()> {
+    match unspendable(rows).iter().min() {
         None => Ok(()),
         Some(address) => bail!(
             "nobody could ever spend from {address}. If it is a stake, list its account too, with 0 if need be"

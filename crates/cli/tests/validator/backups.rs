@@ -1,8 +1,9 @@
 //! Backups of a running validator, and a sweep of harm to each kind of file. Nothing that may be the last copy is deleted.
 
 use crate::{
-    cluster::{ALL, Cluster, eventually},
+    cluster::{ALL, Cluster},
     disks::{back_up, restore_backup},
+    founding::merge,
 };
 use lantern_protocol::wire::Phase;
 use serde_json::Value;
@@ -58,43 +59,23 @@ fn json(cluster: &Cluster, id: u16, command: &str) -> Value {
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
-fn refusal_of_loss(cluster: &Cluster) -> String {
-    let output = cluster.lantern(0, "recover --accept-loss");
-    assert!(!output.status.success(), "{output:?}");
-    String::from_utf8(output.stderr).unwrap()
-}
-
 /// Loses every disk, restores validator 0's backup, and follows the guide.
 async fn come_back_from_backup(cluster: &mut Cluster, at_least: u64) {
     cluster.reboot(&ALL);
     restore_backup(cluster);
     (1..4).for_each(|id| fs::remove_dir_all(cluster.path(id, "store")).unwrap());
+    let merged = merge(cluster, "store").transfers();
     let recovered = json(cluster, 0, "recover");
 
-    for id in ALL {
-        cluster.start(id, "");
-    }
-    let settled = cluster.status(0).await.settled;
-    assert!(settled >= at_least, "{settled} of {at_least} are left");
-    assert_eq!(recovered["ledger"]["settled"], settled);
+    cluster.start(0, "");
+    let status = cluster.status(0).await;
+    assert_eq!(status.phase, Phase::Recovering);
+    assert!(status.settled >= at_least, "{status:?} of {at_least}");
+    assert_eq!(recovered["ledger"]["settled"], status.settled);
     assert_ne!(recovered["repairs"][0]["kept_until"], Value::Null);
-    for id in ALL {
-        eventually("a durable recovery", async || {
-            let status = cluster.status(id).await;
-            assert_eq!(status.phase, Phase::Recovering);
-            let before = recovered["repairs"][0]["kept_until"].as_u64().unwrap() + 2;
-            (status.position.index > if id == 0 { before } else { 0 }).then_some(())
-        })
-        .await;
-    }
-
-    cluster.kill(&ALL);
-    let shown =
-        ALL.map(|id| json(cluster, id, "recover --accept-loss")["ledger"]["settled"].take());
-    assert_eq!(shown[0], settled);
-    cluster.restart(&ALL).await;
-    cluster.pay(&ALL, &cluster.run(2, 0..1, 1)).await;
-    cluster.assert_settled(&ALL, settled + 1).await;
+    assert_eq!(merged, status.settled);
+    cluster.kill(&[0]);
+    assert_eq!(merge(cluster, "store").transfers(), merged);
 }
 
 /// O18.
@@ -228,14 +209,15 @@ async fn any_harm_to_any_file_leaves_the_whole_ledger_or_says_what_is_lost() {
                 "whole"
             } else if said["ledger"].is_null() {
                 assert!(path.starts_with(store.join("blobs")), "{case}");
-                assert!(refusal_of_loss(&cluster).contains("lacks blobs"), "{case}");
+                let merged = merge(&cluster, "store");
+                assert!(!merged.is_whole() || merged.transfers() == paid, "{case}");
                 "no ledger"
             } else {
                 assert_eq!(said["ledger"]["checkpoint"], whole["checkpoint"], "{case}");
                 assert!(said["repairs"][0]["kept_until"].is_u64(), "{case}");
                 // A log that only ends early is just what a copy of a running store has.
                 if path != last || ["flip", "length"].contains(&harm) {
-                    assert!(refusal_of_loss(&cluster).contains("set aside"), "{case}");
+                    assert!(said["repairs"][0]["set_aside"].is_string(), "{case}");
                 }
                 "less"
             });
@@ -264,7 +246,7 @@ async fn any_harm_to_any_file_leaves_the_whole_ledger_or_says_what_is_lost() {
 
 #[tokio::test]
 async fn a_store_that_has_lost_a_small_file_and_its_spare_is_set_aside_whole() {
-    let (mut cluster, _) = with_a_history().await;
+    let (mut cluster, paid) = with_a_history().await;
     cluster.kill(&ALL);
     for name in ["label", "base"] {
         back_up(&cluster);
@@ -272,7 +254,8 @@ async fn a_store_that_has_lost_a_small_file_and_its_spare_is_set_aside_whole() {
             fs::write(cluster.path(0, &lost), "damaged").unwrap();
         }
         assert_eq!(json(&cluster, 0, "recover")["ledger"]["settled"], 0);
-        assert!(refusal_of_loss(&cluster).contains("damaged-log-1 was set aside"));
+        let merged = merge(&cluster, "store");
+        assert!(!merged.is_whole() || merged.transfers() == paid);
         for part in ["log", "blobs"] {
             let [before, after] = ["backup", "store/damaged-log-1"].map(|folder| {
                 let files = files(&cluster.path(0, folder).join(part));

@@ -98,31 +98,6 @@ async fn a_network_that_reboots_together_comes_back_by_itself() {
     cluster.assert_settled(&ALL, 20).await;
 }
 
-#[tokio::test]
-async fn two_lost_disks_of_four_come_back_once_their_operators_accept_the_loss() {
-    let mut cluster = Cluster::new().await;
-    cluster.pay(&ALL, &cluster.run(1, 0..10, 1)).await;
-    cluster.kill(&[0, 1]);
-    assert_refused(&cluster, "recover --accept-loss", "no loss to accept");
-    assert_eq!(cluster.refusals(2, &cluster.run(2, 0..1, 5)).await, []);
-
-    for id in [0, 1] {
-        fs::remove_dir_all(cluster.path(id, "store")).unwrap();
-        cluster.start(id, "");
-        let has_logged = async || (cluster.status(id).await.position.index > 0).then_some(());
-        eventually("a durable recovery", has_logged).await;
-        assert_eq!(cluster.status(id).await.phase, Phase::Recovering);
-    }
-    cluster.kill(&[0, 1]);
-    for id in [0, 1] {
-        let accepted = cluster.lantern(id, "recover --accept-loss");
-        assert!(accepted.status.success(), "{accepted:?}");
-    }
-    cluster.restart(&[0, 1]).await;
-    assert_ne!(cluster.refusals(0, &cluster.run(2, 0..1, 6)).await, []);
-    cluster.pay(&ALL, &cluster.run(1, 10..20, 1)).await;
-}
-
 /// A certificate that no validator has heard of.
 fn certified(cluster: &Cluster, transfers: &[SignedTransfer]) -> Entry {
     let (network, batch) = (&cluster.folder.network, batch(transfers).batch);

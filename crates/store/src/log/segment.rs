@@ -73,6 +73,26 @@ pub(super) fn offsets(bytes: &[u8], first: u64) -> Vec<u32> {
     [0].into_iter().chain(ends).collect()
 }
 
+/// The index and the place of each whole record in `bytes`, even beyond damage. The records' lengths lead past damaged
+/// bytes, and a full segment's table past a damaged length.
+pub(super) fn whole_records(bytes: &[u8], first: u64) -> impl Iterator<Item = (u64, Range<u64>)> {
+    let word = |at: usize| Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?) as usize);
+    let by_length = std::iter::successors(Some(0), move |&at| Some(at + HEADER + word(at)?));
+    let table = bytes.len().checked_sub(4).and_then(|last| {
+        let count = word(last)?;
+        Some((last.checked_sub(4 * (count + 1))?, count))
+    });
+    let (table, count) = table.unwrap_or_default();
+    let by_table = (0..count).map_while(move |nth| word(table + 4 * nth));
+
+    let indexes = first..u64::MAX;
+    let starts = (indexes.clone().zip(by_length)).chain(indexes.zip(by_table));
+    starts.filter_map(|(index, start)| {
+        let (_, length) = decode(bytes.get(start..)?, index).next()?;
+        Some((index, start as u64..(start + length) as u64))
+    })
+}
+
 /// Whether `bytes` are only the beginning of the record with this `index`. A damaged length can say that too, but later
 /// records then lie within them.
 pub(super) fn is_torn(bytes: &[u8], index: u64) -> bool {
@@ -202,5 +222,23 @@ fn a_bad_sector_before_whole_records_is_no_tear() {
         bytes[..damaged].fill(0xff);
         assert!(!is_torn(&bytes, 1_000), "{damaged}");
         assert_eq!(is_torn(&bytes[..9_950], 1_000), damaged == 9_900);
+    }
+}
+
+#[test]
+fn damage_to_one_record_of_a_full_segment_hides_no_other() {
+    let mut whole = Vec::new();
+    (5..9).for_each(|index| encode(&mut whole, index, |bytes| bytes.extend([7; 2])));
+    whole.extend(table(&offsets(&whole, 5)));
+    for damaged in 0..whole.len() {
+        let mut bytes = whole.clone();
+        bytes[damaged] ^= 0x81;
+        let found = whole_records(&bytes, 5).map(|(index, _)| index);
+        let kept = (5..9).filter(|&index| index != 5 + damaged as u64 / 10);
+        assert!(
+            std::collections::BTreeSet::from_iter(found)
+                .into_iter()
+                .eq(kept)
+        );
     }
 }
