@@ -1,6 +1,6 @@
 # Z4021: A payout reads a row whose status is "Paid 2027-01-03", or that has `is_cents` 1
 
-> 2027-01-10, `050c2d30`. Rank 2. **Open.** 0.2.0 reads them too.
+> 2027-01-10, `050c2d30`. Rank 2. **Fixed.** 0.2.0 reads them too.
 
 **Found by** a model, as a tester. It is what is left of [Z3101](Z3101-a-spare-cell-changes-the-amount.md).
 
@@ -15,6 +15,10 @@
 
 So did the titles "Amounts have 2 implied decimals" and "Payroll March (TRY)".
 
-**Likely cause.** In `table/src/role.rs`, `YES` lacks `1`, though `NO` has `0`. A state is compared whole, and not by its words. The rest are in no list, as the guide warns.
+**Cause.** In `table/src/role.rs`, `YES` lacks `1`, though `NO` has `0`. A state is compared whole, and not by its words. The rest are in no list, as the guide warns.
 
-**Test.** None in CI.
+**Fix.** A status is judged word by word, unless `not` or `be` comes just before. A heading that asks about a unit takes only a no, and a date under `paid_at` counts as a yes. `1` is still no yes under `fee_cents`, where it would refuse one row in a hundred.
+
+**What is left.** Words that no list has. No reader can know what free text means, and to refuse all of it [lost before](Z3101-a-spare-cell-changes-the-amount.md). So the guide's check of the total stays.
+
+**Tests.** The last two in `table/src/tests.rs`.

@@ -1,7 +1,7 @@
 //! What a column that is not read says about its row's amount: its unit, its scale, its direction, or whether it is owed.
 
 use crate::{
-    columns::{Kind, plain},
+    columns::{Kind, plain, words},
     units::{Words, is_among},
 };
 use anyhow::{Result, bail, ensure};
@@ -21,6 +21,15 @@ const ENDED: &str = "sent done complete completed settled confirmed processed su
 const STATE: &str = "status state";
 /// A row needs a yes under these.
 const OWED: &str = "approved authorised authorized include pay payable";
+/// Before one of those, these say that it is yet to come, as in `to be paid`.
+const NOT_YET: &str = "not un be never";
+/// These make a heading such as `paid` into one for a date.
+const WHEN: &str = "at on date time timestamp";
+/// A heading that ends so holds names, unless it is about a unit. `Pound` and `WEI` are then people.
+const NAME: &str =
+    "name surname firstname lastname employee customer beneficiary payee recipient holder";
+/// Under these, `debit` is no direction.
+const INSTRUMENT: &str = "card cardtype accounttype paymentmethod";
 const YES: &str = "yes y true x";
 const NO: &str = "no n false 0 0.00 unpaid";
 
@@ -32,11 +41,15 @@ pub enum Role {
     Direction,
     /// It gives the amount in other money, or says yes if the amount is in that.
     Foreign,
-    /// A yes means that the row is not to be paid.
+    /// It asks whether the amount is in other money, as `is_cents` does.
+    Flag,
+    /// A yes or a date means that the row is not to be paid.
     Veto,
     /// A no means that.
     Consent,
     State,
+    /// It names a person or a kind of card.
+    Name,
     Other,
 }
 
@@ -49,6 +62,10 @@ impl Role {
                 .flat_map(|it| [stem.strip_prefix(it), stem.strip_suffix(&format!("of{it}"))]);
             is_among(stem, list) || rests.flatten().any(|rest| is_among(rest, list))
         };
+        let mut undated =
+            (WHEN.split(' ')).flat_map(|it| [name.strip_suffix(it), name.strip_prefix(it)]);
+        let asks_of_a_unit = (name.strip_prefix("isin").or(name.strip_prefix("is")))
+            .is_some_and(|unit| Words::new(unit, asset).has_unit());
         if about(UNIT)
             || about("in") && stem != "in"
             || name.contains("currency")
@@ -59,12 +76,18 @@ impl Role {
             Self::Scale
         } else if about(DIRECTION) {
             Self::Direction
-        } else if is_among(&name, NOT_OWED) {
+        } else if is_among(&name, NOT_OWED)
+            || undated.any(|it| it.is_some_and(|it| is_among(it, NOT_OWED)))
+        {
             Self::Veto
         } else if is_among(&name, OWED) {
             Self::Consent
         } else if about(STATE) {
             Self::State
+        } else if asks_of_a_unit {
+            Self::Flag
+        } else if NAME.split(' ').any(|it| name.ends_with(it)) || is_among(&name, INSTRUMENT) {
+            Self::Name
         } else if Words::new(heading, asset).has_unit() {
             Self::Foreign
         } else {
@@ -85,6 +108,7 @@ impl Role {
         let lower = text.to_lowercase();
         let unit = match self {
             Self::Unit => (!text.eq_ignore_ascii_case(asset)).then_some(text),
+            Self::Name => Words::new(text, asset).unit_in_note(),
             _ => Words::new(text, asset).unit_in_cell(amount),
         };
         if let Some(unit) = unit {
@@ -96,6 +120,7 @@ impl Role {
             Self::Scale => text != "1",
             Self::Direction => !is_among(&lower, "c cr credit + h haben"),
             Self::Foreign => text == amount || is_among(&lower, YES),
+            Self::Flag => !is_among(&lower, NO),
             _ => false,
         };
         ensure!(
@@ -105,7 +130,8 @@ impl Role {
         let is_not_owed = match self {
             Self::Veto => !is_among(&lower, NO),
             Self::Consent => is_among(&lower, NO),
-            Self::State => is_among(&word, NOT_OWED) || is_among(&word, ENDED),
+            Self::State => is_among(&word, NOT_OWED) || has_ended(&lower),
+            Self::Name => word != "debit" && word != "skip" && is_among(&word, NOT_OWED),
             _ => is_among(&word, NOT_OWED),
         };
         ensure!(
@@ -114,4 +140,13 @@ impl Role {
         );
         Ok(())
     }
+}
+
+/// Whether any word of a `state` says that its payment is made, or is called off.
+fn has_ended(state: &str) -> bool {
+    let words = Vec::from_iter(words(state).filter(|word| !word.is_empty()));
+    (0..words.len()).any(|at| {
+        (is_among(words[at], NOT_OWED) || is_among(words[at], ENDED))
+            && !(words[at.saturating_sub(2)..at].iter()).any(|word| is_among(word, NOT_YET))
+    })
 }

@@ -520,3 +520,70 @@ fn a_title_is_judged_by_its_units_and_not_by_its_words() {
         assert!(titled(title).expect_err(title).contains("the title names"));
     }
 }
+
+/// Bugs Z4021 and Z4022.
+#[test]
+fn a_spare_cell_is_judged_by_its_heading_and_all_its_words() {
+    let read = |heading, cell| payments(&format!("{heading},address,amount\n\"{cell}\",ANN,12\n"));
+    for (heading, cell) in [
+        ("is_cents", "1"),
+        ("isInCents", "T"),
+        ("status", "Paid 2027-01-03"),
+        ("status", "Cancelled by customer"),
+        ("Payment status", "sent (batch 4)"),
+        ("paid_at", "2027-01-03"),
+        ("Date paid", "3 Jan"),
+        ("Cancelled on", "3 Jan"),
+        ("note", "amount is cents, not dollars"),
+        ("name", "amounts in cents"),
+        ("name", "CANCELLED"),
+        ("currency name", "Pound"),
+    ] {
+        let said = read(heading, cell).expect_err(&format!("{cell} under {heading}"));
+        assert!(
+            said.contains("line 2") && said.contains("column 1"),
+            "{said}"
+        );
+    }
+    for (heading, cell) in [
+        ("is_cents", "0"),
+        ("fee_cents", "1"),
+        ("status", "to be paid"),
+        ("status", "Not yet paid"),
+        ("status", "active"),
+        ("pay date", "2027-01-03"),
+        ("name", "WEI"),
+        ("last_name", "YUAN"),
+        ("first_name", "Skip"),
+        ("surname", "Pound"),
+        ("card_type", "debit"),
+    ] {
+        assert!(read(heading, cell).is_ok(), "{cell} under {heading}");
+    }
+}
+
+/// Bugs Z4021 and Z4022.
+#[test]
+fn a_titles_word_is_a_unit_only_where_it_could_be_one() {
+    let read = |title| payments(&format!("\"{title}\"\naddress,amount\nANN,12\n"));
+    for title in [
+        "Amounts have 2 implied decimals",
+        "Payroll March (TRY)",
+        "Payroll in sat",
+        "Payroll (ct)",
+        "Amounts: wei",
+        "Payroll March Yen",
+        "Paid by us in Sterling",
+    ] {
+        assert!(read(title).expect_err(title).contains("line 1"));
+    }
+    for title in [
+        "Exported Sat 9 Jan 2027",
+        "Prepared by Li Wei",
+        "Prepared by Mei Yuan",
+        "Acme Ltd, Hartford CT",
+        "SECOND TRY",
+    ] {
+        assert!(read(title).is_ok(), "{title}");
+    }
+}

@@ -36,7 +36,10 @@ const NAMES: &[(&str, &str)] = &[
     ),
 ];
 /// These give a currency away wherever they stand. None is also a common word.
-const CODES: &str = "AED AUD BRL BTC CAD CHF CNY CZK DKK EUR GBP HKD HUF IDR ILS INR JPY KRW MXN NGN NOK NZD PLN SEK SGD THB TWD USD ZAR";
+const CODES: &str = "AED AUD BDT BRL BTC CAD CHF CLP CNY CZK DKK EGP EUR GBP HKD HUF IDR ILS INR JPY KRW MXN MYR NGN NOK NZD \
+     PKR PLN QAR SEK SGD THB TWD UAH USD VND ZAR";
+/// These are words or names too, so they count only in capitals and brackets.
+const BRACKETED: &str = "ARS COP ETH GEL KES MAD PEN PHP RON SAR TRY";
 /// Whose dollars they are.
 const DOLLARS: &[(&str, &str)] = &[
     ("us", "USD"),
@@ -52,6 +55,8 @@ const SIGNS: std::ops::RangeInclusive<char> = '\u{20a0}'..='\u{20cf}';
 const PARTS: &str = "minor smallest lowest base atomic sub fractional";
 /// Units that are people's names too, if they have a capital. The last two are also a state and a day.
 const PEOPLE: &str = "Penny Pence Sterling Franc Franken Yen Yuan Wei Ct CT Sat SAT";
+/// In a title, these are far more often a day, a state or a name.
+const RARE: &str = "sat ct wei";
 
 /// What follows one of these and `in` is a unit, whether or not it is known here.
 const SUMS: &str = "amount figure sum value";
@@ -79,6 +84,7 @@ static UNITS: LazyLock<HashMap<String, &str>> = LazyLock::new(|| {
 
 /// A text, as words and signs of money.
 pub struct Words<'a> {
+    text: &'a str,
     written: Vec<&'a str>,
     lower: Vec<String>,
     /// The network's money, in lower case.
@@ -105,6 +111,7 @@ impl<'a> Words<'a> {
         }
         written.retain(|word| !word.is_empty());
         Self {
+            text,
             lower: written.iter().map(|word| word.to_lowercase()).collect(),
             written,
             ours: asset.to_lowercase(),
@@ -114,7 +121,7 @@ impl<'a> Words<'a> {
     /// The first foreign unit that a title names, anywhere in it.
     pub fn unit_in_title(&self) -> Option<&'a str> {
         self.find(|at| match self.is_foreign(at) {
-            Some(is_foreign) => is_foreign && !self.begins_a_name(at),
+            Some(is_foreign) => is_foreign && !self.begins_a_name(at) && !self.is_no_unit_here(at),
             None => self.is_announced(at),
         })
     }
@@ -170,7 +177,7 @@ impl<'a> Words<'a> {
 
     /// Whether the word at `at` is other money than ours, if it is known to be money. A token such as USDC counts as its currency.
     fn is_foreign(&self, at: usize) -> Option<bool> {
-        let word = self.word(at);
+        let word = self.lower.get(at)?.as_str();
         if is_among(word, &self.ours) {
             return Some(false);
         }
@@ -180,6 +187,8 @@ impl<'a> Words<'a> {
         let is_part = (is_among(word, "unit denomination") && is_among(self.before(at, 1), PARTS))
             || self.lower == ["minor"];
         if is_part
+            || (word == "implied" && is_among(self.word(at + 1), "decimal"))
+            || (BRACKETED.split(' ').any(|code| code == self.written[at]) && self.is_bracketed(at))
             || is_a_scale(word)
             || (is_a_power_of_ten(word) && is_among(self.before(at, 1), "x × by"))
         {
@@ -199,7 +208,22 @@ impl<'a> Words<'a> {
 
     fn follows_in(&self, at: usize) -> bool {
         let at = at - usize::from(is_among(self.before(at, 1), PARTS));
-        matches!(self.before(at, 1), "in" | "en") && !self.begins_a_name(at)
+        let is_said =
+            matches!(self.before(at, 1), "is" | "are") && is_among(self.before(at, 2), SUMS);
+        (is_said || matches!(self.before(at, 1), "in" | "en")) && !self.begins_a_name(at)
+    }
+
+    fn is_bracketed(&self, at: usize) -> bool {
+        self.text.contains(&format!("({})", self.written[at]))
+    }
+
+    /// Whether a title's word at `at` is its author, a day or a state, as in `by Li Wei` and `Sat 9 Jan`.
+    fn is_no_unit_here(&self, at: usize) -> bool {
+        let is_an_author = PEOPLE.split(' ').any(|it| it == self.written[at])
+            && (self.before(at, 1) == "by" || self.before(at, 2) == "by");
+        let is_rare =
+            RARE.split(' ').any(|it| it == self.word(at)) && !is_among(self.before(at, 1), SUMS);
+        (is_an_author || is_rare) && !self.follows_in(at) && !self.is_bracketed(at)
     }
 
     /// Whether the word at `at` stands where a unit would, as in `Amounts are in zorkmids`.
