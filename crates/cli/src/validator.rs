@@ -77,7 +77,7 @@ pub async fn run(RunArgs { args, command }: RunArgs, out: Output) -> anyhow::Res
         None => {
             // Keep freed memory. Giving it back splits huge pages, and a validator soon needs it again.
             mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-            Ok(lantern_node::run(args.load()?).await?)
+            Ok(lantern_node::run(&args.config).await?)
         }
     }
 }

@@ -12,6 +12,14 @@ pub(crate) fn memory() -> u64 {
     memory_under(Path::new("/"))
 }
 
+/// How many bytes of memory this process has. Zero if that is unknown.
+pub(crate) fn resident_memory() -> u64 {
+    let status = read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+    let kib = line.and_then(|line| line.split_whitespace().next()?.parse().ok());
+    kib.unwrap_or(0u64) << 10
+}
+
 fn memory_under(root: &Path) -> u64 {
     let read = |path: &Path| read_to_string(root.join(path)).unwrap_or_default();
     let first_number = |path: &Path| -> Option<u64> {

@@ -6,6 +6,7 @@ use crate::{
     disk::{Storage, or_halt},
     fair::Lane,
     hub::{Work, spawn},
+    outlook::Trends,
     pruning::Told,
 };
 use lantern_protocol::wire::MAX_FRAME;
@@ -38,6 +39,7 @@ pub(crate) struct Pruner {
 
 struct Watch {
     rule: DiskBudget,
+    trends: Trends,
     pressure: DiskPressure,
     warned_at: Option<Instant>,
     warned_of_vault_at: Option<Instant>,
@@ -69,7 +71,7 @@ impl Watch {
             tracing::warn!(
                 needed_mib,
                 budget_mib,
-                "the disk budget is nearly spent; raise disk_budget_mib"
+                "the disk budget is nearly spent; raise disk_budget_mib, and reload"
             );
         }
     }
@@ -107,6 +109,7 @@ impl Pruner {
         let heard = told.clone();
         let mut watch = Watch {
             rule: DiskBudget::new(storage.hub.network.parameters()),
+            trends: Trends::default(),
             pressure: DiskPressure::Normal,
             warned_at: None,
             warned_of_vault_at: None,
@@ -116,7 +119,6 @@ impl Pruner {
         let thread = spawn("pruner", move || {
             let period = storage
                 .hub
-                .config
                 .budget()
                 .map_or(PERIOD_MS, |bytes| PERIOD_MS.min(bytes >> 20));
             while stopped.recv_timeout(Duration::from_millis(period))
@@ -203,7 +205,7 @@ pub(crate) fn would_first_prune(
         let has_old_records = keep_from > 0 || log_bytes > room(budget, u64::MAX);
         has_old_records && states.reserved() + log_bytes > room(budget, available)
     };
-    Ok(log.held().start == 0 && hub.config.budget().is_some_and(is_over))
+    Ok(log.held().start == 0 && hub.budget().is_some_and(is_over))
 }
 
 fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
@@ -231,7 +233,11 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     hub.metrics.disk_used.set(used as i64);
     hub.metrics.disk_needed.set(usage.needed() as i64);
     hub.metrics.disk_free.set(free as i64);
-    let Some(budget) = hub.config.budget() else {
+    let budget = hub.budget();
+    let room = budget.map_or(free, |budget| DiskBudget::room_to_vote(budget, &usage));
+    let (now, trends) = (hub.now().steady, &mut watch.trends);
+    trends.look(now, usage.needed_log, room, &mut hub.outlook.lock());
+    let Some(budget) = budget else {
         return;
     };
     hub.metrics.disk_budget.set(budget as i64);
@@ -249,7 +255,7 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
         is_vault_behind: for_vault > 0,
         do_payments_wait: told.do_payments_wait.load(Relaxed),
     };
-    let verdict = watch.rule.judge(hub.now().steady, budget, &usage, &demand);
+    let verdict = watch.rule.judge(now, budget, &usage, &demand);
     let mut pressure = watch.pressure;
     let tell = |input| {
         let work = Work::Disk(storage.load, input);
@@ -276,8 +282,8 @@ fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
     const BUDGET: u64 = 1 << 20;
 
     let written_with = |records: u64| {
-        let mut hub = hub();
-        hub.config.disk_budget_mib = std::num::NonZeroU32::MIN;
+        let hub = hub();
+        hub.live.send_modify(|live| live.budget = BUDGET);
         let folder = tempfile::TempDir::new().unwrap();
         let (storage, mut log) = Storage::for_test(hub, folder.path(), 1 << 16);
         for _ in 0..15 {

@@ -36,7 +36,7 @@ impl Told {
     /// Old records may take all but an eighth of the budget. So if much has come since the last look, they go before it is written.
     pub fn prune_before_a_burst(&self, storage: &Storage) {
         let unseen = (self.appended.load(Relaxed)).saturating_sub(self.looked_at.load(Relaxed));
-        if let Some(budget) = (storage.hub.config.budget()).filter(|budget| unseen > budget / 32) {
+        if let Some(budget) = (storage.hub.budget()).filter(|budget| unseen > budget / 32) {
             let reserved = storage.store.blobs().bytes() + storage.hub.unsynced_bytes.load(Relaxed);
             self.prune(storage, reserved, budget, u64::MAX);
         }
@@ -67,7 +67,7 @@ pub(crate) fn sync_at_start(storage: &Arc<Storage>, snapshot: Option<&Snapshot>,
     snapshot.inspect(|it| told.progress.permit(it.keep_from, it.covered));
     let copier = Copier::start(storage.clone(), told.progress.clone(), snapshot);
     with_room(&storage.hub, || {
-        if let Some(budget) = storage.hub.config.budget() {
+        if let Some(budget) = storage.hub.budget() {
             let blobs = storage.store.blobs().bytes();
             let available = blobs + storage.log.bytes_from(0) + storage.store.free_bytes()?;
             told.prune(storage, blobs, budget, available);

@@ -120,6 +120,12 @@ impl DiskBudget {
         (budget - budget / 8).min(available.saturating_sub(SPARE_BYTES))
     }
 
+    /// How many more bytes can be needed before ordinary votes stop.
+    pub fn room_to_vote(budget: u64, usage: &DiskUsage) -> u64 {
+        let limit = ordinary_limit(budget, usage.available);
+        (limit - limit / 16).saturating_sub(usage.needed())
+    }
+
     /// Judges one look at the disk, taken at `now` by the steady clock.
     pub fn judge(
         &mut self,

@@ -501,6 +501,11 @@ impl Validator {
         self.replica.snapshot()
     }
 
+    /// For how long a checkpoint has been due, while it voted.
+    pub fn checkpoint_due_for(&self) -> lantern_protocol::Millis {
+        self.checkpoints.due_for(&self.replica).0
+    }
+
     /// What finds a batch's accounts, for [`Input::Located`].
     pub fn locator(&self) -> &Locator {
         self.replica.safety().ledger().locator()

@@ -17,9 +17,8 @@ pub struct Args {
 
 /// Runs the liar until it is stopped.
 pub async fn run(Args { kind, config }: Args) -> Result<ExitCode> {
-    let config = lantern_node::Config::load(&config)?;
     eprintln!("this validator is the liar `{kind}`");
-    lantern_node::run_wrapped(config, move |validator, identity| {
+    lantern_node::run_wrapped(&config, move |validator, identity| {
         kind.wrap(identity.clone(), validator)
     })
     .await?;

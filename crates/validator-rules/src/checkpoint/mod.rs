@@ -35,7 +35,7 @@ use lantern_protocol::{
     Checkpoint, CheckpointRequest, Cut, Header, Lineup, Signed, State, StateClaim, ValidatorId,
     wire::Request,
 };
-use lantern_safety::{Attempt, Instant, Pending, SHARDS, WallTime};
+use lantern_safety::{Attempt, Duration, Instant, Pending, SHARDS, WallTime};
 use schedule::{AwaitedCut, CutSchedule, Readiness, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -73,6 +73,8 @@ pub(super) struct Checkpoints {
     weight_at_snapshot: u64,
     /// When a downloaded checkpoint last became the snapshot. No cut was taken up during that download.
     downloaded_at: WallTime,
+    /// Since when the next checkpoint has been due.
+    due_since: Option<Instant>,
     requests: CheckpointRequests,
     /// See [`Input::AwaitingVault`](crate::Input::AwaitingVault).
     pub awaits_vault: bool,
@@ -96,6 +98,10 @@ impl Checkpoints {
         able < replica.network().quorum()
     }
 
+    pub fn due_for(&self, replica: &Replica) -> Duration {
+        (self.due_since).map_or(Duration::ZERO, |since| replica.now().steady - since)
+    }
+
     /// The time of the cut that we have taken up, and not yet begun on.
     pub fn awaited_cut(&self) -> Option<WallTime> {
         Some(WallTime(self.schedule.awaited.as_ref()?.cut.time))
@@ -113,6 +119,7 @@ impl Checkpoints {
         let is_in_need = self.is_in_need(replica);
         self.requests.tick(replica, net, is_in_need);
         let readiness = self.readiness(replica);
+        self.due_since = (readiness.is_due).then(|| self.due_since.unwrap_or(replica.now().steady));
         self.schedule.tick(replica, net, follower, readiness);
 
         if let Some(awaited) = self.schedule.awaited.take() {
@@ -366,6 +373,7 @@ impl Checkpoints {
 
     pub fn on_adopted(&mut self, replica: &mut Replica, snapshot: Snapshot) {
         self.stage = Stage::Idle;
+        self.due_since = None;
         self.requests.on_checkpoint(replica);
         self.tries.begin_again();
         replica.set_snapshot(snapshot);

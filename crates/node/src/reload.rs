@@ -1,0 +1,48 @@
+//! What SIGHUP changes while a validator runs: a few of its settings, and its peers' addresses.
+
+use crate::{Config, Error, files::Files, hub::Hub};
+use lantern_net::{Dialer, Hangups, NetworkFolder};
+use lantern_protocol::ValidatorId;
+use std::{path::PathBuf, sync::Arc};
+
+/// The settings that may change. Read them from [`Hub::live`], since [`Hub::config`] has those of the start.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Live {
+    /// The disk budget in bytes. An archive ignores it.
+    pub budget: u64,
+}
+
+impl Live {
+    pub fn of(config: &Config) -> Self {
+        Self {
+            budget: u64::from(config.disk_budget_mib.get()) << 20,
+        }
+    }
+}
+
+/// A dialer for each other validator, in order. Each hangup has them follow `peers.toml`, and the `hub` the settings at `path`.
+pub(crate) fn follow(
+    hub: &Arc<Hub>,
+    files: &Files,
+    path: PathBuf,
+    hangups: Hangups,
+) -> Vec<Dialer> {
+    let identity = &files.identity;
+    let others = hub.network.validators().filter(|peer| *peer != identity.me);
+    let dial = |peer| (peer, files.folder.dialer(peer, Some(&identity.key)));
+    let seats: Vec<(ValidatorId, Dialer)> = others.map(dial).collect();
+    let dialers = seats.iter().map(|(_, dialer)| dialer.clone()).collect();
+
+    let hub = hub.clone();
+    let reload = move || -> Result<(), Error> {
+        let live = Live::of(&Config::load(&path)?);
+        let peers = NetworkFolder::reload(&hub.config.network, &hub.network)?;
+        for (peer, dialer) in &seats {
+            dialer.move_to(&peers.validators[usize::from(*peer)]);
+        }
+        hub.live.send_replace(live);
+        Ok(())
+    };
+    tokio::spawn(hangups.reload("the disk budget and validators' addresses", reload));
+    dialers
+}
