@@ -579,10 +579,9 @@ impl Scripted {
             .iter()
             .skip(from)
             .map(move |(batch, certificate)| {
-                let (shortfalls, builder) = (
-                    certificate.shortfalls(&self.network),
-                    InclusionBuilder::new(batch),
-                );
+                let shortfalls = certificate.shortfalls(&self.network);
+                // It hashes the whole batch.
+                let builder = std::cell::LazyCell::new(|| InclusionBuilder::new(batch));
                 let leaves = batch
                     .prefixes(&shortfalls)
                     .flatten()
