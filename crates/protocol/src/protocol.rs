@@ -33,8 +33,8 @@ impl Protocol {
     /// Validators take new lives, and sign under lineups other than the zero one.
     pub const LINEUPS: Self = Self(2);
 
-    /// The newest that this build can run. A new network begins with it.
-    pub const NEWEST: Self = Self::THAWS;
+    /// The newest that this build can run.
+    pub const NEWEST: Self = Self::LINEUPS;
 }
 
 impl fmt::Display for Protocol {

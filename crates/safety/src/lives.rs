@@ -67,7 +67,7 @@ impl Lives {
 impl Safety {
     /// Whether these rules apply, and not those of fences and tenures.
     pub fn has_lineups(&self) -> bool {
-        (Protocol::LINEUPS..=self.newest).contains(&self.protocol())
+        (Protocol::LINEUPS..=Protocol::NEWEST).contains(&self.protocol())
     }
 
     /// The fence that life 0 has kept. Any vote from before it may have been forgotten, and no floor stands for that.

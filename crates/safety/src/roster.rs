@@ -86,7 +86,7 @@ impl Safety {
         let is_open = |id| self.rosters.open().iter().any(|it| it.roster.id() == id);
         self.ballots.signed.forget_if(turn, is_open);
         let next = self.rosters.next();
-        let can_run = |roster: &Roster| roster.protocol <= self.newest;
+        let can_run = |roster: &Roster| roster.protocol <= Protocol::NEWEST;
 
         let bond = next.filter(|next| next.step == Step::Back);
         let commit = bond.map(|bond| (&bond.roster, bond.turn, Step::Commit));

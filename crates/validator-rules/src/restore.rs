@@ -152,11 +152,6 @@ impl Restore {
         }
     }
 
-    /// See [`Replay::allow_lineups`]. This comes before [`Self::consult`].
-    pub fn allow_lineups(&mut self) {
-        self.replay.allow_lineups();
-    }
-
     /// Loads and replays all of `disk`, on one thread. `end` is the index after its last record.
     pub fn from_disk(
         identity: Identity,

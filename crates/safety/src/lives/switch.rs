@@ -14,7 +14,7 @@ impl Safety {
     /// Whether the roster that brings lineups is final, and not yet open.
     pub fn is_switching(&self) -> bool {
         !self.has_lineups()
-            && (Protocol::LINEUPS..=self.newest).contains(&self.rosters.final_protocol())
+            && (Protocol::LINEUPS..=Protocol::NEWEST).contains(&self.rosters.final_protocol())
     }
 
     /// Whether a recovery or a doubt by fences may still end.

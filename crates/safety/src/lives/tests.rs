@@ -13,7 +13,6 @@ use lantern_protocol::{
 /// Validator 0, at that stage, with a claim that is durable.
 fn claiming(stage: LifeStage) -> Safety {
     let mut replay = replay(&opening_accounts(), LogIndex(0));
-    replay.allow_lineups();
     let opened = ProvedRoster {
         roster: Roster {
             number: 1,

@@ -10,7 +10,7 @@ fn draft(port: u16) -> Roster {
     Roster {
         number: 1,
         previous: network.id(),
-        protocol: Protocol::NEWEST,
+        protocol: Protocol::THAWS,
         descriptors: vec![moved.unwrap()],
     }
 }

@@ -141,8 +141,6 @@ pub struct Cluster {
     pub(crate) paths: BTreeMap<&'static str, u64>,
     /// Whether each event is told on standard error.
     pub narrates: bool,
-    /// Whether a validator that starts can run version 2, as it can anyway on a network that was founded so.
-    pub allows_lineups: bool,
     /// Whether every vote to open a roster is lost, which keeps a final one from opening.
     pub loses_votes_to_open: bool,
     /// Whether validators' requests to finish each other's locks are lost, which keeps a lock with those who voted.
@@ -196,7 +194,6 @@ impl Cluster {
             inbox: VecDeque::new(),
             paths: BTreeMap::new(),
             narrates: false,
-            allows_lineups: false,
             loses_votes_to_open: false,
             loses_finishing: false,
         };

@@ -41,7 +41,7 @@ impl Cluster {
         Roster {
             number: rosters.number() + 1,
             previous: rosters.id(),
-            protocol: Protocol::NEWEST.max(rosters.protocol()),
+            protocol: Protocol::THAWS.max(rosters.protocol()),
             descriptors: vec![moved.expect("the key is a validator's")],
         }
     }

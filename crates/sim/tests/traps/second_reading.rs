@@ -148,11 +148,11 @@ fn a_closed_turn_outlives_a_reboot_beside_an_old_disk() {
 }
 
 #[test]
-fn operators_and_a_liar_cannot_make_this_build_back_version_2() {
+fn operators_and_a_liar_cannot_make_this_build_back_a_version_that_it_does_not_know() {
     let mut cluster = honest_cluster();
     cluster.run(10_000);
     let draft = Roster {
-        protocol: Protocol::LINEUPS,
+        protocol: Protocol(Protocol::NEWEST.0 + 1),
         ..cluster.draft(1, 1)
     };
     ALL.iter().for_each(|&id| cluster.approve(id, Some(&draft)));

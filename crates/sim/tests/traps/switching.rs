@@ -11,7 +11,6 @@ use lantern_sim::Conditions;
 
 pub(super) fn upgraded(is_anchored: bool) -> Cluster {
     let mut cluster = Cluster::stopped(founding_of_four(), Conditions::default(), 0);
-    cluster.allows_lineups = true;
     if is_anchored {
         ALL.iter().for_each(|&id| cluster.anchor(id));
     }
