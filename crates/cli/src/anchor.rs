@@ -10,11 +10,11 @@ pub enum Args {
     Setup {
         #[command(flatten)]
         args: validator::Args,
-        /// Vouch that this table takes the place of the key's own. If a process with this key still uses another, both will vote
+        /// Version 1 of the rules only: vouch that this table takes the place of the key's own. If a process with this key still uses another, both will vote
         #[arg(long)]
         lost: bool,
     },
-    /// Tie a stopped validator's key to that anchor. `lantern init` does this for a new one
+    /// Version 1 of the rules only: tie a stopped validator's key to that anchor
     #[command(alias = "enroll")]
     Enrol {
         #[command(flatten)]
@@ -25,7 +25,7 @@ pub enum Args {
     },
     /// Show whether the anchor answers, and whether a process holds the key's row
     Status(validator::Args),
-    /// Free a stopped validator's key from its anchor. It then recovers from its peers
+    /// Version 1 of the rules only: free a stopped validator's key from its anchor. It then recovers from its peers
     Leave {
         #[command(flatten)]
         args: validator::Args,
@@ -40,8 +40,8 @@ pub async fn run(args: Args, out: Output) -> anyhow::Result<()> {
         Args::Setup { args, lost } => {
             let anchor = enrolment::set_up(&args.load()?, lost).await?;
             let prose = format!(
-                "The anchor {anchor} is ready. Unless the key is enrolled already, run `lantern init` for a new validator,\n\
-                 or stop an existing one and run `lantern anchor enrol`."
+                "The anchor {anchor} is ready. Run `lantern init` for a new validator, or restart an existing one.\n\
+                 Under version 1 of the rules, run `lantern anchor enrol` before that restart."
             );
             out.print(&json!({ "anchor": anchor }), prose);
         }

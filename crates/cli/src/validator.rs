@@ -2,7 +2,7 @@
 
 use crate::{options::choose_passphrase, output::Output};
 use lantern_net::KeyFile;
-use lantern_node::{Config, Holding, Recovered};
+use lantern_node::{Config, Holding, Recovered, Word};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -132,14 +132,15 @@ fn describe(
     }
 }
 
-pub fn trust(args: Args, despite_loss: bool, out: Output) -> anyhow::Result<()> {
+pub fn trust(args: Args, alone: bool, out: Output) -> anyhow::Result<()> {
     let config = args.load()?;
-    let validator = lantern_node::trust(&config, despite_loss)?;
+    let word = if alone { Word::Alone } else { Word::Disk };
+    let validator = lantern_node::trust(&config, word)?;
     out.print(
         &json!({ "validator": validator, "store": config.store }),
         format_args!(
             "Validator {validator} will count its own disk at its next start, if this user starts it before a reboot.\n\
-             If the disk may after all be an older copy, run `lantern recover` first, or money could be spent twice."
+             If the disk may after all be an older copy, or another process may have voted, run `lantern recover` first, or money could be spent twice."
         ),
     );
     Ok(())

@@ -309,9 +309,11 @@ impl Gateway {
 
     /// Each validator, as this gateway sees it.
     pub fn validators(&self) -> Vec<ValidatorView> {
-        self.context
-            .peers
-            .views(&self.context.network, self.context.now)
+        self.context.peers.views(
+            &self.context.network,
+            self.context.lineups.current(),
+            self.context.now,
+        )
     }
 
     fn call(&mut self, client: Client, ticket: Ticket, call: Call) -> Result<(), Failure> {

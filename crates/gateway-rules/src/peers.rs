@@ -488,7 +488,12 @@ impl Peers {
         settled.get(network.faults()).copied()
     }
 
-    pub fn views(&self, network: &Network, now: Instant) -> Vec<ValidatorView> {
+    pub fn views(
+        &self,
+        network: &Network,
+        lineup: &lantern_protocol::Lineup,
+        now: Instant,
+    ) -> Vec<ValidatorView> {
         let front = self.settled(network, now).unwrap_or(0);
         let members = network
             .validators()
@@ -506,6 +511,9 @@ impl Peers {
                 .as_ref()
                 .map(|status| front.saturating_sub(status.settled)),
             clock_offset_ms: peer.status.is_some().then_some(peer.clock_offset),
+            life: Some(lineup.life(id))
+                .filter(|life| *life != Default::default())
+                .map(|life| life.to_string()),
             status: peer.status.clone(),
         };
         members.map(view).collect()

@@ -11,7 +11,6 @@ use crate::{
     database::{Database, Problem},
     disk::Storage,
     fair::Lane,
-    home,
     hub::{Hub, Work, spawn},
     pruning::sync_at_start,
     trouble::Trouble,
@@ -114,12 +113,6 @@ impl Line {
         let testimony = hub.witness.lock().testimony();
         let mut anchoring =
             Anchoring::new(testimony, hub.config.trust_disk, is_reload, rand::random());
-        if home::is_copy(&hub.config.store)? {
-            tracing::warn!(
-                "the store's files are copies, so this validator asks its peers before it votes"
-            );
-            restore.note_copy();
-        }
         let mut swap = None;
         loop {
             let Some((row, versions)) = self.ask(swap) else {
@@ -151,10 +144,7 @@ impl Line {
                     sync_at_start(storage, restore.snapshot(), log);
                     swap = Some(next);
                 }
-                Step::Hold(held) => {
-                    home::mark(&hub.config.store)?;
-                    return Ok(*held);
-                }
+                Step::Hold(held) => return Ok(*held),
                 Step::Left => return Err(Problem::Left.into()),
                 // If it exited, whatever restarts it would have it try again, and win when the other next restarts.
                 Step::Yield => {

@@ -31,6 +31,23 @@ impl Condition {
         *self == Self::Rules(Standing::In(Phase::Voting))
     }
 
+    /// The same in words, with what it waits for.
+    pub fn explain(&self, hub: &Hub) -> String {
+        let waits_for = hub.life.lock().as_ref().and_then(|it| it.waits_for.clone());
+        match (self, waits_for) {
+            (Self::Rules(Standing::In(Phase::Doubting)), Some(why)) => format!("doubting: {why}"),
+            (Self::Rules(Standing::In(Phase::Recovering)), Some(why)) => {
+                format!("recovering: {why}")
+            }
+            _ => self.to_string(),
+        }
+    }
+
+    /// The words for a doubt.
+    pub fn explain_doubt(hub: &Hub) -> String {
+        Self::Rules(Standing::In(Phase::Doubting)).explain(hub)
+    }
+
     /// The phase to show, if the rules were `last` in that one.
     pub fn phase(&self, last: Phase) -> Phase {
         match self {

@@ -6,6 +6,7 @@
 //!
 //! No URL says for certain which table it leads to: that depends on the role, its schemas and any pooler. So the table has a
 //! random id, in its comment, which outlasts its rows and goes into a dump. Each request first checks that it has [the key's table](Table).
+//! Version 2 of the rules needs no such check. A life writes to one table, so no other row can show its head.
 
 use crate::{Config, stamp};
 use lantern_net::{FileError, KeyFile};
@@ -48,8 +49,8 @@ const READ_ONLY: &str = "25006";
 #[expect(missing_docs, reason = "each variant's message says it")]
 pub enum Problem {
     #[error(
-        "on a real network, set `anchor` to the URL of a PostgreSQL database on another machine, and run `lantern anchor setup`. \
-         Or set anchor = \"none\": an old disk, a snapshot or a second process with this key could then make it vote twice"
+        "on a real network, set `anchor` to the URL of a PostgreSQL database on another machine. \
+         Or set anchor = \"none\": each reboot then waits for peers, and a snapshot of memory could make it vote twice"
     )]
     Unchosen,
     #[error("`anchor` must be \"none\", or a URL such as postgres://USER@HOST/DATABASE: {0}")]
@@ -57,9 +58,15 @@ pub enum Problem {
     #[error("the settings name no anchor; set `anchor` to the URL of a PostgreSQL database")]
     Unnamed,
     #[error(
-        "this key is enrolled in the anchor {0}, and must not run without it; name that in `anchor`, or see `lantern anchor leave`"
+        "this key is enrolled in the anchor {0}, and must not run without it; name that in `anchor`, or see `lantern anchor leave`. \
+         If the network has opened version 2 of the rules, run `lantern roster fetch` instead"
     )]
     Elsewhere(String),
+    #[error(
+        "this network runs version 2 of the rules, which needs no such command; nothing has changed. To add, change or drop an \
+         anchor, edit `anchor` in the settings, and restart the validator"
+    )]
+    Obsolete,
     #[error(
         "this store is enrolled in an anchor, but the key file names none, and no peer shows that the key has left. If it has, start \
          again once peers answer. If the key file is from before that, name the anchor in `anchor`, and run `lantern anchor enrol`. \
@@ -67,7 +74,8 @@ pub enum Problem {
     )]
     OldKeyFile,
     #[error(
-        "this key is not enrolled in the anchor {0}; stop the validator, and run `lantern anchor enrol`"
+        "this key is not enrolled in the anchor {0}; stop the validator, and run `lantern anchor enrol`. If the network has \
+         opened version 2 of the rules, run `lantern roster fetch` instead"
     )]
     Unenrolled(String),
     #[error(
@@ -182,6 +190,8 @@ enum Table {
 pub(crate) struct Database {
     servers: Servers,
     is_test: bool,
+    /// Under version 2, a tombstone counts as empty, a row with no stamp as restored, and a missing table is made.
+    has_lineups: bool,
     /// The row's primary key, in SQL.
     key: String,
     table: Table,
@@ -194,7 +204,12 @@ pub(crate) struct Database {
 
 impl Database {
     /// The anchor that `config` names, if any. This does not connect.
-    pub fn of(config: &Config, network: &Network, key: &KeyFile) -> Result<Option<Self>, Problem> {
+    pub fn of(
+        config: &Config,
+        network: &Network,
+        key: &KeyFile,
+        has_lineups: bool,
+    ) -> Result<Option<Self>, Problem> {
         let Some(url) = config.anchor_url() else {
             return Ok(None);
         };
@@ -205,8 +220,8 @@ impl Database {
         if !is_test {
             servers = servers.with_verified_tls().map_err(Problem::Malformed)?;
         }
-        let (table, id, enrolled_after) = match key.enrolment().filter(|it| it.0 == servers.name())
-        {
+        let enrolment = key.enrolment().filter(|_| !has_lineups);
+        let (table, id, enrolled_after) = match enrolment.filter(|it| it.0 == servers.name()) {
             None => (Table::Any, None, None),
             Some((_, None, _)) => (Table::ByRow, None, None),
             Some((_, id, time)) => (Table::ById, id.map(Into::into), time),
@@ -215,6 +230,7 @@ impl Database {
         Ok(Some(Self {
             servers: servers.called_by("lantern-validator"),
             is_test,
+            has_lineups,
             key: format!("'{}', '{}'", hex::encode(network.id().0), hex::encode(me.0)),
             table,
             id: Arc::new(Mutex::new(id)),
@@ -274,7 +290,7 @@ impl Database {
                  END IF;
              END $$;"
         );
-        self.run(&making).await?;
+        self.commit(&making, &self.key.clone()).await?;
         Ok(is_enrolled && *self.id.lock() != known)
     }
 
@@ -304,8 +320,9 @@ impl Database {
             None => format!(
                 "INSERT INTO lantern_anchors VALUES ({key}, {new}, {})
                  ON CONFLICT (network, validator) DO UPDATE SET head = {new}, swaps = {stamp}
-                 WHERE lantern_anchors.head = {new} OR (lantern_anchors.head IS NOT NULL AND {IS_FOREIGN});",
-                stamp::next("0")
+                 WHERE lantern_anchors.head = {new} OR CASE WHEN lantern_anchors.head IS NULL THEN {} ELSE {IS_FOREIGN} END;",
+                stamp::next("0"),
+                self.has_lineups
             ),
         };
         self.run(&change).await
@@ -378,8 +395,17 @@ impl Database {
 
     /// Commits `change`, and returns the row as that left it.
     async fn run(&mut self, change: &str) -> Result<(Row, RowVersions), Problem> {
-        let (row, answer) = self.commit(change, &self.key.clone()).await?;
-        Ok((row, versions(&answer)?))
+        let key = self.key.clone();
+        let (row, answer) = match self.commit(change, &key).await {
+            // An empty row vouches for nothing, so a new table costs only a new life.
+            Err(Problem::NoTable) if self.has_lineups => {
+                self.set_up(false).await?;
+                self.commit(change, &key).await?
+            }
+            outcome => outcome?,
+        };
+        let is_empty = row == Row::Left && self.has_lineups;
+        Ok((if is_empty { Row::Empty } else { row }, versions(&answer)?))
     }
 
     /// The same, for the row that has this `key`, with the whole answer.
@@ -401,7 +427,7 @@ impl Database {
             _ => format!("(SELECT id FROM ({LABEL}) AS it)"),
         };
         // A table that has lost its id has been restored.
-        let is_foreign = stamp::is_foreign(table == Table::ByPlace);
+        let is_foreign = stamp::is_foreign(table == Table::ByPlace || self.has_lineups);
         let change = change.replace(IS_FOREIGN, &is_foreign);
         let statements = format!(
             "SET LOCAL statement_timeout = {}; {guard} {change}

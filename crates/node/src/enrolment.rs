@@ -2,6 +2,8 @@
 //!
 //! The key file names its anchor, so that the key cannot run without it. That name is written first and removed last. So a
 //! command that is killed leaves at worst an empty row or a tombstone, and neither vouches for anything.
+//!
+//! Under version 2 of the rules a key is tied to no anchor, and only setting up and looking are left.
 
 use crate::{
     Config, Error,
@@ -72,7 +74,11 @@ fn named(files: &Files) -> Result<Database, Problem> {
 /// Makes the anchor's table, and checks that its server is fit. Returns the anchor's name.
 /// An enrolled key takes another table only on its operator's word that its own `is_lost`.
 pub async fn set_up(config: &Config, is_lost: bool) -> Result<String, Error> {
-    let mut database = named(&Files::load(config)?)?;
+    let files = Files::load(config)?;
+    if is_lost {
+        files.check_has_enrolments()?;
+    }
+    let mut database = named(&files)?;
     if database.set_up(is_lost).await? {
         // A later leaving would lift the bar on a key file that is stale.
         database.name_table(&config.key, database.enrolled_after)?;
@@ -109,7 +115,9 @@ pub(crate) async fn may_found(config: &Config, files: &Files) -> Result<Option<D
     if database.ask(None).await? != Row::Empty && !is_test {
         return Err(Problem::HasRun.into());
     }
-    database.check_has_id()?;
+    if !files.has_lineups {
+        database.check_has_id()?;
+    }
     Ok(Some(database))
 }
 
@@ -129,6 +137,7 @@ pub(crate) async fn found(
 /// Ties a stopped validator's key to the anchor in its settings.
 pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     let files = Files::load(config)?;
+    files.check_has_enrolments()?;
     let mut database = named(&files)?;
     let name = database.name();
     files.check_not_enrolled_elsewhere()?;
@@ -295,6 +304,7 @@ pub struct Left {
 /// If the anchor `is_lost`, it gets no tombstone, and no peer need answer, since theirs may be lost too.
 pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     let files = Files::load(config)?;
+    files.check_has_enrolments()?;
     let store = Store::lock(files.setup.clone())?;
     let mut witness = files.witness(config)?;
     let needed = hearers_needed(&files.identity.network);

@@ -26,9 +26,7 @@ pub enum Error {
     )]
     BlobLost,
     #[error(
-        "this store has accepted a loss, and waits for whatever the other stores hold; have every operator whose validator \
-         is `recovering` accept it too. Only if a validator will never return, and all that run have accepted, add \
-         --despite-loss: payments that only its store knew could then be spent again"
+        "this store accepted a loss on an earlier release, so it is not whole; just start, and it waits for the others"
     )]
     AcceptedLoss,
     #[error(
@@ -50,6 +48,11 @@ pub enum Error {
     BeganEmpty(PathBuf),
     #[error("{1}, at record {0}; check the disk before starting again")]
     Unusable(u64, lantern_store::Error),
+    #[error(
+        "--alone needs version 2 of the rules, and neither the network folder nor the store shows that it is open; nothing has \
+         changed. If it is open, run `lantern roster fetch`"
+    )]
+    NeedsLineups,
     #[error("cannot use the witness at {}: {}", .0.display(), .1)]
     Witness(PathBuf, &'static str),
     #[error(transparent)]

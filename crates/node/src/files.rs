@@ -11,7 +11,7 @@ use crate::{
     writer,
 };
 use lantern_net::{Dialer, KeyFile, NetworkFolder};
-use lantern_protocol::{Digest, Millis, SecretKey, time::WallTime};
+use lantern_protocol::{Digest, Millis, Protocol, SecretKey, time::WallTime};
 use lantern_store::{Setup, Store};
 use lantern_validator_rules::{Identity, PARKED_BYTES, Record, records_of_leaving};
 use std::{sync::Arc, time::UNIX_EPOCH};
@@ -27,6 +27,8 @@ pub(crate) struct Files {
     pub folder: NetworkFolder,
     pub identity: Identity,
     pub setup: Setup,
+    /// Whether the network folder or the store shows that version 2 is open. A key file then ties its key to no anchor.
+    pub has_lineups: bool,
     /// The anchor that the settings name, and the name of the one in the key file.
     pub anchor: Option<Database>,
     pub enrolled_in: Option<String>,
@@ -63,8 +65,10 @@ impl Files {
 
         let key_file = KeyFile::load(&config.key)?;
         volume::check(config, &key_file)?;
-        let anchor = Database::of(config, &network, &key_file)?;
-        let enrolled_in = key_file.anchor().map(Into::into);
+        let rosters = NetworkFolder::load_rosters(&config.network, &network);
+        let has_lineups = rosters.protocol() >= Protocol::LINEUPS || setup.is_raised();
+        let anchor = Database::of(config, &network, &key_file, has_lineups)?;
+        let enrolled_in = key_file.anchor().filter(|_| !has_lineups).map(Into::into);
         let identity = Identity {
             network,
             me,
@@ -77,6 +81,7 @@ impl Files {
             folder,
             identity,
             setup,
+            has_lineups,
             anchor,
             enrolled_in,
             least_leaving: key_file.least_leaving(),
@@ -96,10 +101,16 @@ impl Files {
         self.check_not_enrolled_elsewhere()?;
         self.check_anchor_is_chosen(config)?;
         match (&self.anchor, &self.enrolled_in) {
+            _ if self.has_lineups => Ok(()),
             (Some(database), None) => Err(Problem::Unenrolled(database.name())),
             (Some(database), _) if database.enrolled_after.is_none() => Err(Problem::Undated),
             _ => Ok(()),
         }
+    }
+
+    /// Refuses a command that ties a key to an anchor or frees it, once there is no such tie.
+    pub fn check_has_enrolments(&self) -> Result<(), Problem> {
+        (!self.has_lineups).then_some(()).ok_or(Problem::Obsolete)
     }
 
     /// On a real network, a validator does without an anchor only on its operator's word.

@@ -1,6 +1,7 @@
-//! The file that tells an anchored store from a copy of its files. It holds its own [`identity`], which copying cannot keep.
+//! The file that tells a store from a copy of its files. It holds its own [`identity`], which copying cannot keep.
 //!
-//! A copy must take a fence before it votes. Otherwise a restored row would vouch for the original, and no peer would object.
+//! A copy must take a new life, far above the original's. Otherwise both could vote in one, or a word that is given for the
+//! original could undo the copy's takeover.
 
 use crate::witness::identity;
 use lantern_store::Error;
@@ -17,16 +18,18 @@ pub(crate) fn is_copy(store: &Path) -> Result<bool, Error> {
     Ok(is_own(&store.join(NAME))? == Some(false))
 }
 
-/// Marks `store` as no copy. If it was one, its log now keeps it in doubt. A crash leaves at worst another doubt.
+/// Marks `store` as no copy. If it was one, it must have joined since, durably. A crash leaves the mark as it was.
 pub(crate) fn mark(store: &Path) -> Result<(), Error> {
     let path = store.join(NAME);
     if is_own(&path)? == Some(true) {
         return Ok(());
     }
     let write = || {
-        let mut file = File::create(&path)?;
+        let draft = path.with_extension("draft");
+        let mut file = File::create(&draft)?;
         file.write_all(&identity(&file.metadata()?))?;
         file.sync_all()?;
+        fs::rename(draft, &path)?;
         File::open(store)?.sync_all()
     };
     write().map_err(|error| Error::of(&path, error))

@@ -7,7 +7,7 @@ use std::fmt;
 pub(crate) enum Trouble {
     /// The last request failed, for this reason.
     Unanswered(String),
-    /// The log is not whole, so it takes the row over, and sits out the quarantine.
+    /// The log is not whole, so it takes the row over.
     Claiming,
     /// Another process holds the row, or peers show that one has taken the key.
     Twin,
@@ -23,9 +23,8 @@ impl fmt::Display for Trouble {
             ),
             Self::Twin => write!(
                 f,
-                "another process runs with this key, so this one will never vote. \
-                 Stop this one, or else stop the other and restart this one. It then recovers, which needs at least 2f + 1 others. \
-                 If too few are up, and the other never voted, see \"Two processes that share no anchor\" in docs/anchors.md"
+                "another process runs with this key, so this one will never vote. Stop this one, or else stop the other and \
+                 restart this one: see \"Two processes with one key\" in docs/operating.md"
             ),
         }
     }

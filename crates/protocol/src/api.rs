@@ -284,6 +284,8 @@ pub struct ValidatorView {
     pub lag: Option<u64>,
     /// How far its clock is ahead of the gateway's.
     pub clock_offset_ms: Option<i64>,
+    /// The life that the gateway names for it, unless that is life 0.
+    pub life: Option<String>,
     /// What it last said of itself.
     pub status: Option<Status>,
 }

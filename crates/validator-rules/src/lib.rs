@@ -405,9 +405,18 @@ impl Validator {
 
     /// Takes in the open `rosters` that are kept outside the store, which may have lost them.
     pub fn learn_rosters(&mut self, rosters: &lantern_protocol::Rosters) {
+        let had_lineups = self.replica.safety().has_lineups();
         for proved in rosters.open() {
             self.replica.learn_roster(proved.clone());
         }
+        if self.replica.safety().has_lineups() && !had_lineups {
+            self.joining.on_switch(&self.replica, &mut self.net);
+        }
+    }
+
+    /// Its seat.
+    pub fn id(&self) -> ValidatorId {
+        self.replica.me()
     }
 
     /// Tells it, before any input, when its key file says that it was enrolled in its anchor.

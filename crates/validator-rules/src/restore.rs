@@ -204,6 +204,11 @@ impl Restore {
         self.replay.next_index().0
     }
 
+    /// Whether the log so far is under version 2 of the rules.
+    pub fn has_lineups(&self) -> bool {
+        self.replay.has_lineups()
+    }
+
     /// How many transfers have settled so far.
     pub fn settled(&self) -> u64 {
         self.replay.ledger().transfers()

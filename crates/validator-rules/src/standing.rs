@@ -36,7 +36,7 @@ impl Standing {
     pub(crate) fn of(replica: &Replica) -> Self {
         let (safety, standing) = (replica.safety(), Self::unless_barred(replica));
         let bar = match safety.wal().is_anchored() {
-            _ if replica.is_voting() => return standing,
+            _ if replica.is_voting() || safety.has_lineups() => return standing,
             true if safety.is_barred() => Bar::Left,
             false if safety.is_barred() => Bar::Enrolled,
             _ if safety.suspects_copy() => Bar::CopyMayRun,

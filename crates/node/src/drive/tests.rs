@@ -50,6 +50,8 @@ fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -
         answers_room: None,
         approved: hub.approved.subscribe(),
         rank: None,
+        is_marked: true,
+        store: storage.store.clone(),
     }
 }
 

@@ -1,0 +1,106 @@
+//! What an operator is shown of a validator's life, and of why it waits for one. It applies once version 2 is open.
+
+use lantern_protocol::{Life, Millis, ValidatorId, wire::LifeStage};
+use lantern_validator_rules::{Validator, reports_needed};
+use serde::Serialize;
+
+/// One look at the rules.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub(crate) struct LifeView {
+    /// The life that it runs in or has claimed. It is text, since it can pass 2⁵³.
+    life: Option<String>,
+    /// Why it has no admitted life yet, and what to do about that.
+    pub waits_for: Option<String>,
+    /// Until this time of day it backs no roster, since an earlier life may have.
+    pub closed_until: Option<Millis>,
+    /// On a network that opened version 2 by a roster: the seats whose copies from before that could still vote. A peer counts as
+    /// having left once it has lodged a claim here.
+    pub seats_in_life_0: Vec<ValidatorId>,
+}
+
+impl LifeView {
+    pub fn of(validator: &Validator, hub: &crate::hub::Hub) -> Option<Self> {
+        let (safety, network) = (validator.safety(), &hub.network);
+        if !safety.has_lineups() {
+            return None;
+        }
+        let turn = network.parameters().checkpoint_turn_ms;
+        let closed_until = safety.closed_turn().saturating_add(1).saturating_mul(turn);
+        let is_in_life_0 = |&seat: &ValidatorId| match seat == validator.id() {
+            true => safety.is_leaving_life_0(),
+            false => safety.floor(seat) == Life::ZERO,
+        };
+        let seats = network.validators().filter(is_in_life_0);
+        let has_switched = network.genesis().protocol() < safety.rosters().protocol();
+        let wait = Wait {
+            stage: safety.life_stage(),
+            has_claimed: safety.life().is_some(),
+            voters: validator.voting_peers(),
+            needed: reports_needed(network),
+            with_word: network.quorum() - 1,
+        };
+        Some(Self {
+            life: safety.life().map(|life| life.to_string()),
+            waits_for: wait.explain(),
+            closed_until: Some(closed_until).filter(|&end| end > hub.now().wall),
+            seats_in_life_0: seats.filter(|_| has_switched).collect(),
+        })
+    }
+}
+
+/// How far an admission has got.
+struct Wait {
+    stage: LifeStage,
+    has_claimed: bool,
+    /// How many others vote, how many it needs, and how many it needs with its operator's word.
+    voters: usize,
+    needed: usize,
+    with_word: usize,
+}
+
+impl Wait {
+    fn explain(&self) -> Option<String> {
+        let Self { voters, needed, .. } = self;
+        let short = format!("it needs a new life, and only {voters} other validators vote");
+        Some(match self.stage {
+            LifeStage::Restarting | LifeStage::Voting => return None,
+            _ if voters >= needed && self.has_claimed => {
+                "it has claimed a new life, and its peers are shutting out the earlier ones".into()
+            }
+            _ if voters >= needed => "it needs a new life. First it catches up, and gives any other process that has just \
+                                      claimed its key the time to vote"
+                .into(),
+            LifeStage::Lost => format!("{short}. It takes {needed}, so bring the others back"),
+            LifeStage::Vouched => format!(
+                "{short}. With your word it takes {}, counting those that have their own operator's word",
+                self.with_word
+            ),
+            LifeStage::Doubting => format!(
+                "{short}. It takes {needed}, or else an answer from every other. If too few will return, and this disk has \
+                 certainly not gone back, stop it, run `lantern trust`, and start it. If the store is a copy, or another \
+                 process has started with its key and never voted, add --alone"
+            ),
+        })
+    }
+}
+
+#[test]
+fn only_a_doubter_that_is_short_of_voters_is_told_to_vouch() {
+    use LifeStage::{Doubting, Lost, Restarting, Vouched};
+    let explain = |stage, voters| {
+        let (has_claimed, needed, with_word) = (true, 3, 2);
+        let wait = Wait {
+            stage,
+            has_claimed,
+            voters,
+            needed,
+            with_word,
+        };
+        wait.explain()
+    };
+    assert!(explain(Doubting, 2).unwrap().contains("lantern trust"));
+    for (stage, voters) in [(Doubting, 3), (Lost, 2), (Vouched, 1)] {
+        assert!(!explain(stage, voters).unwrap().contains("lantern trust"));
+    }
+    assert_eq!(explain(Restarting, 0), None);
+}
