@@ -5,9 +5,7 @@ package main
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -16,6 +14,7 @@ var anchorActs = []Act{
 	{"anchored-old-machine", 2, true, (*Scene).oldMachine},
 	{"anchored-old-memory", 2, true, (*Scene).oldMemory},
 	{"anchored-old-disk-emptied", 2, true, (*Scene).oldDiskEmptiedAnchor},
+	{"anchor-changed", 1, false, (*Scene).anchorChanged},
 	{"anchor-killed", 1, false, (*Scene).anchorKilled},
 	{"anchor-emptied", 1, false, (*Scene).anchorEmptied},
 	{"anchor-restored", 1, false, (*Scene).anchorRestored},
@@ -105,18 +104,15 @@ func (s *Scene) oldDiskEmptiedAnchor() {
 }
 
 // oldMemory is a machine that is resumed from a snapshot of its memory. The validator is frozen while a copy of it
-// starts and votes, and then goes on as if no time had passed. With no anchor, the money is spent twice.
+// starts and votes, and then goes on as if no time had passed.
 func (s *Scene) oldMemory() {
 	x := s.x
 	others := shuffled(s.rng, without(s.Honest, x))
 	friends, foes := others[:faulty:faulty], others[faulty:]
-	back, resume := s.Away(x), x.pause()
+	back, before, resume := s.Away(x), newestLineup(), x.pause()
 	time.Sleep(100 * time.Millisecond)
 	since := new(now())
-	twin := &Node{name: x.name + "-copy", dir: x.dir + "-copy", listen: s.address(), admin: s.address(), id: x.id, key: x.key, program: x.program}
-	must(os.RemoveAll(twin.dir))
-	x.copy(".", filepath.Join("..", twin.name))
-	twin.write("validator.toml", "%s", strings.NewReplacer(x.address(), twin.listen, x.admin, twin.admin).Replace(string(need(os.ReadFile(x.path("validator.toml"))))))
+	twin := s.twinOf(x, func(settings string) string { return settings })
 	twin.start()
 	if !await(comeback, twin.ready) {
 		record.Wrong("D6/hung", "a whole copy of %v did not vote, though nothing else ran with its key", x)
@@ -132,7 +128,7 @@ func (s *Scene) oldMemory() {
 	first, second := batchOf(rivals[0]), batchOf(rivals[1])
 	s.showTo(second, slices.Concat(foes, s.Network.Byzantine)...)
 	votes := s.showTo(first, friends...)
-	if vote, ok := s.ask(&Wire{node: twin, own: s.wires[x.id].own, from: s.wires[x.id].from}, first); ok {
+	if vote, ok := s.ask(s.wireTo(twin), first); ok {
 		s.certify(first, append(votes, vote), sender, &rivals[1])
 	}
 	twin.kill()
@@ -140,9 +136,11 @@ func (s *Scene) oldMemory() {
 	s.note(now(), s.name, x, since)
 	resume()
 	await(10*time.Second, func() bool {
-		again := batchOf(rivals[1])
-		_, certified := s.certify(again, s.showTo(again, append(foes, x)...), sender, nil)
-		return certified
+		return slices.ContainsFunc([]Lineup{before, newestLineup()}, func(lineup Lineup) bool {
+			again := batchUnder(lineup, rivals[1])
+			_, certified := s.certify(again, s.showTo(again, append(foes, x)...), sender, nil)
+			return certified
+		})
 	})
 	heal(true)
 	friendsBack()

@@ -47,16 +47,18 @@ type (
 		amounts  [2]uint64 // Of the rivals. The first gets the more votes.
 		withheld bool      // The first is certified in secret. Otherwise neither ever is.
 		paid     uint64
+		contest  uint64 // The rivals' sequence.
 	}
 )
 
 // ownersOf says how many owners an act needs. newOwners must make them before the genesis.
-var ownersOf = map[string]int{"thaw": 3, "freeze": 3, "call-off": 2}
+var ownersOf = map[string]int{"thaw": 3, "freeze": 6, "call-off": 2}
 
 func (t *Town) newOwners(count int) (owners []*Owner) {
-	for i, amounts := range [][2]uint64{{5e6, 2e6}, {2e6, 5e6}, {2e6, 5e6}}[:count] {
+	for i := range count {
+		amounts := [][2]uint64{{5e6, 2e6}, {2e6, 5e6}, {2e6, 5e6}}[i%3]
 		name := fmt.Sprint("phone", len(t.Programs))
-		o := &Owner{Address: t.NewWallet(t.Home, name), devices: [2]string{name, name + "-laptop"}, amounts: amounts, withheld: i < 2}
+		o := &Owner{Address: t.NewWallet(t.Home, name), devices: [2]string{name, name + "-laptop"}, amounts: amounts, withheld: i%3 < 2}
 		owners, t.phrases[o.devices[1]] = append(owners, o), t.phrases[name]
 	}
 	return owners
@@ -213,6 +215,7 @@ func (s *Scene) freeze(rng *rand.Rand, o *Owner, gateway string, kept chan Signe
 		return nothing
 	}
 	both := [2]Transfer{rivals[0].Transfer, rivals[1].Transfer}
+	o.contest = both[0].Sequence
 	s.noteSigned(both[0])
 	s.noteSigned(both[1])
 

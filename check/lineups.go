@@ -1,0 +1,91 @@
+package main
+
+// Making lineups, by "Lives and lineups" in docs/protocol.md. A client that speaks to validators itself must name one.
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Lineup has a life for each seat, in the committee of the genesis.
+type Lineup [validators]uint64
+
+const firstWithLineups = 2 // The version of the rules.
+
+func (l Lineup) isZero() bool { return l == Lineup{} }
+
+func (l Lineup) bytes() []byte {
+	if l.isZero() {
+		return borsh(uint16(0), uint16(0))
+	}
+	out := borsh(uint16(len(l)), uint16(0))
+	for _, life := range l {
+		out = append(out, borsh(life)...)
+	}
+	return out
+}
+
+// marked is what a request has before its signatures, or its queries.
+func (l Lineup) marked() []byte {
+	if l.isZero() {
+		return nil
+	}
+	return append(borsh(uint32(math.MaxUint32)), l.bytes()...)
+}
+
+// hashWith is a seal, or a read's id, which have one tag under the zero lineup and another under any other.
+func (l Lineup) hashWith(plain, named uint8, content []byte) Hash {
+	if l.isZero() {
+		return Hash(digest(append([]byte{plain}, content...)))
+	}
+	id := digest(append([]byte{12}, l.bytes()...))
+	return Hash(digest(append(append([]byte{named}, id...), content...)))
+}
+
+// claims is the highest claim that any validator has shown for each seat.
+var claims struct {
+	sync.Mutex
+	highest   Lineup
+	committee atomic.Pointer[Committee] // It is set once version 2 is open.
+}
+
+func newestLineup() Lineup {
+	claims.Lock()
+	defer claims.Unlock()
+	return claims.highest
+}
+
+// learnClaims takes a validator's reply Claims.
+func learnClaims(reply []byte) {
+	var shown []struct {
+		Signer    uint16
+		Life      uint64
+		Signature Signature
+	}
+	c := claims.committee.Load()
+	if _, err := unborsh(reply[1:], &shown); err != nil || c == nil {
+		return
+	}
+	for _, claim := range shown {
+		if claim.Life < 1<<56 && c.signedBy(claim.Signer, claim.Signature, "lantern/life", claim.Life) {
+			claims.Lock()
+			claims.highest[claim.Signer] = max(claims.highest[claim.Signer], claim.Life)
+			claims.Unlock()
+		}
+	}
+}
+
+// followClaims asks each honest validator for claims, from now on. An older build would take that for an attack.
+func (t *Town) followClaims() {
+	claims.committee.Store(t.Committee)
+	for _, v := range t.Honest {
+		wire := &Wire{node: v, own: t.wires[v.id].own, from: "127.0.0.69"}
+		go func() {
+			for ; ; time.Sleep(500 * time.Millisecond) {
+				wire.Ask(0, append(append([]byte{44}, newestLineup().bytes()...), 0))
+			}
+		}()
+	}
+}
