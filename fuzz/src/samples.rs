@@ -259,7 +259,7 @@ pub fn requests() -> Vec<Request> {
     let mut requests = vec![
         Request::Vote(batch()),
         Request::Certify(bundle().certificate),
-        Request::Receipt(slot),
+        Request::Receipt(slot, Lineup::ZERO),
         Request::AccountInfo(slot.sender),
         Request::Read(read.clone()),
         Request::AwaitBarriers(barriers.collect()),
@@ -570,6 +570,7 @@ fn life_replies() -> [Reply; 3] {
         Reply::Claims(ShownClaims {
             claims: claims(),
             wants_own: true,
+            roster: 2,
         }),
         Reply::Survey(Box::new(Survey {
             stage: LifeStage::Vouched,

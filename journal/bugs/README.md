@@ -902,3 +902,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4022](Z4022-a-name-is-taken-for-a-unit.md) | 3 | A payout's file is refused for a person's name, or a weekday in its title | Fixed |
 | [Z4023](Z4023-a-placeholder-becomes-the-books.md) | 3 | A template's placeholder becomes a shop's database | Open |
 | [Z4060, Z4062](Z4060-a-life-with-two-histories.md) | 1 | Under lineups, a clone keeps a life, and a copy only steps | Fixed |
+| [Z4061](Z4061-denials-of-two-lineups.md) | 2 | A replaced process, or one of 0.2.0 (Z4140), helps to deny a receipt that exists | Fixed |

@@ -14,7 +14,7 @@ All four were run, among four: A, B, C and the liar L. Only the simulator runs v
 | Bug | Trace | Cause | State |
 |---|---|---|---|
 | Z4060, a double spend | A is anchored, in life 0. It restarts without its anchor, and certifies T with B and L. A clone from before that starts with the anchor, finds its head in the row, and certifies U with C and L | `judge_life` notices a change of anchor only after an admission. But a new network's founders stay in life 0. From any later life the same trace is safe (run) | [**Fixed**](../bugs/Z4060-a-life-with-two-histories.md) |
-| Z4061, a false "not found" | A standby replaces A, unknown to A, and certifies T with B and L. A and C both answer `Unsettled` for that slot, and with L they are a quorum | `Request::Receipt` names no lineup and passes no floor, against rule 5. The gateway's count of denials was only read | Open |
+| Z4061, a false "not found" | A standby replaces A, unknown to A, and certifies T with B and L. A and C both answer `Unsettled` for that slot, and with L they are a quorum | `Request::Receipt` names no lineup and passes no floor, against rule 5. The gateway's count of denials was only read | [**Fixed**](../bugs/Z4061-denials-of-two-lineups.md) |
 | Z4062, a double spend | A gets a true `trust`, claims, and is cut off before the claim leaves. A standby on a copy of its files is admitted, certifies T with B and L, and dies. A's claim then hides the standby's lower one. Count c admits A, which certifies U with C and L | Only an anchored start looks for a copy, so this one steps and does not jump. That is the model's `word_with_no_jump`. It showed in 16 of 40 seeds: each one in which A drew the longer step. A standby on an empty disk is safe (run) | [**Fixed**](../bugs/Z4060-a-life-with-two-histories.md) |
 | Z4063, two bonds in a turn | A and B back a draft. A loses its disk, and inherits the turn. B's disk goes back, and both reboot. A is admitted by count b, and backs a rival in that turn with C and L | Count b overwrote the store's closed turn. Rule 10 allowed that, and the model does not. Two final rosters were not shown | **Fixed.** Only count a now lowers it |
 

@@ -33,8 +33,17 @@ impl LineupMaker {
 
     /// Takes in verified `claims`.
     pub fn learn(&mut self, claims: &Claims) {
+        self.take(&claims.0);
+    }
+
+    /// Takes in all that `other` knows.
+    pub fn merge(&mut self, other: &Self) {
+        self.take(other.claims.iter().flatten());
+    }
+
+    fn take<'a>(&mut self, claims: impl IntoIterator<Item = &'a Signed<Life>>) {
         let mut is_news = false;
-        for claim in &claims.0 {
+        for claim in claims {
             if claim.statement > self.lineup.life(claim.signer) {
                 self.claims[usize::from(claim.signer)] = Some(claim.clone());
                 is_news = true;

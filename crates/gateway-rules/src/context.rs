@@ -114,7 +114,7 @@ impl Context {
     /// Sends a request whose answers belong with those of an earlier one. It leaves out whoever could not decode it.
     pub fn ask_again(&mut self, id: RequestId, mut to: Vec<ValidatorId>, request: Request) {
         to.retain(|&validator| self.peers.speaks(validator, request.version()));
-        if let Request::Receipt(_) = request {
+        if let Request::Receipt(..) = request {
             self.owed.ask(self.now, id, &mut to);
         }
         if !to.is_empty() {

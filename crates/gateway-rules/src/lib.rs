@@ -35,6 +35,7 @@ mod reads;
 mod recent;
 mod relay;
 mod rests;
+mod rosters;
 mod round;
 mod seen;
 mod siblings;
@@ -49,13 +50,15 @@ pub use cursor::Cursor;
 pub use interface::{Call, Client, Effect, Failure, Input, Response, Settings, Ticket};
 pub use lantern_core::Time;
 pub use meter::{Meter, Quorum};
+pub use rosters::RosterFollower;
 pub use siblings::{SiblingId, SiblingMessage};
 
 use clients::Owner;
 use context::Context;
 use feed::Feed;
 use lantern_protocol::{
-    Address, LaneQuery, Millis, Network, SignedTransfer, Slot, ValidatorId, Verified,
+    Address, LaneQuery, Lineup, Millis, Network, Rosters, SignedTransfer, Slot, ValidatorId,
+    Verified,
     api::ValidatorView,
     wire::{Reply, ReplyFrame, Request},
 };
@@ -166,6 +169,18 @@ impl Gateway {
         let context = &mut self.context;
         context.advance(now);
         (self.feed).subscribe(context, client, ticket, accounts, cursor);
+    }
+
+    /// Tells it which `rosters` are open.
+    pub fn follow(&mut self, rosters: &Rosters) {
+        if self.context.lineups.follow(rosters) {
+            lineups::poll(&mut self.context);
+        }
+    }
+
+    /// The lineup that it names now.
+    pub fn lineup(&self) -> &Lineup {
+        self.context.lineups.current()
     }
 
     /// Gives it a way to tell accounts from fresh keys. In a crowd, one that has been idle then hardly waits.
@@ -369,6 +384,7 @@ impl Gateway {
         context.owed.hear(from, id);
         match reply {
             Reply::Relayed(relayed) => relay::carry(context, from, relayed),
+            Reply::Rosters(_) => {}
             Reply::Claims(shown) => context.lineups.hear(from, &shown),
             reply if self.quorum_calls.awaits(id) => {
                 self.quorum_calls.hear(context, from, id, reply)

@@ -6,7 +6,7 @@
 use super::context::Context;
 use lantern_core::LineupMaker;
 use lantern_protocol::{
-    Lineup, Network, Protocol, ValidatorId,
+    Lineup, Network, Protocol, Rosters, ValidatorId,
     wire::{Request, ShownClaims},
 };
 use std::collections::BTreeSet;
@@ -26,6 +26,12 @@ impl Lineups {
             maker: LineupMaker::new(network),
             unaware: BTreeSet::new(),
         }
+    }
+
+    /// Returns whether `rosters` change which claims count.
+    pub fn follow(&mut self, rosters: &Rosters) -> bool {
+        let is_open = rosters.protocol() >= Protocol::LINEUPS;
+        std::mem::replace(&mut self.is_open, is_open) != is_open
     }
 
     /// The lineup to name now.

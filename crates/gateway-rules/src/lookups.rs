@@ -8,9 +8,11 @@
 //! it. Clients wait a little for one that was lately heard. The pool needs to know only that the slot is settled, and does not.
 //!
 //! "Not settled" is true only of the moment when it was said. So whoever joins a lookup that is under way is not told it.
+//! It counts only within one lineup. If validators refuse that, the lookup starts again under the newest.
 //!
 //! A validator that has tried a frozen lock in vain says "undecided". Nothing is gained by waiting, so the pool takes that for a
 //! denial. But a receipt may exist, so a client is told "not found" only if a quorum deny it outright.
+//! Version 5 of the wire has one word for both, so it never makes an outright denial.
 //!
 //! The pool also asks for a receipt when a vote says that a transfer's slot has settled. To make
 //! one, a validator hashes a whole batch, so one Byzantine voter must not be able to set the whole
@@ -25,7 +27,7 @@ use super::{
     tuning::{lookups as tuning, peers::PROMPT, quorum_calls::CALLER_TIMEOUT},
 };
 use lantern_protocol::{
-    Bundle, MAX_BATCH, Receipt, SignedTransfer, Slot, ValidatorId,
+    Bundle, Lineup, MAX_BATCH, Receipt, SignedTransfer, Slot, ValidatorId,
     api::Code,
     wire::{Reply, Request, RequestError},
 };
@@ -75,6 +77,9 @@ impl WantedSlot {
 
 struct Lookup {
     slot: Slot,
+    lineup: Lineup,
+    /// Who has refused that.
+    refusers: BTreeSet<ValidatorId>,
     started: Instant,
     /// How many of its slot's askers had come by then.
     first_askers: usize,
@@ -216,7 +221,7 @@ impl Lookups {
         }
     }
 
-    pub fn hear(&mut self, from: ValidatorId, id: RequestId, reply: Reply) {
+    pub fn hear(&mut self, context: &Context, from: ValidatorId, id: RequestId, reply: Reply) {
         let Some(lookup) = self
             .open
             .get_mut(&id)
@@ -230,11 +235,12 @@ impl Lookups {
                 lookup.receipt = Some(receipt)
             }
             Reply::Rejected(RequestError::NotKept) => drop(lookup.not_kept.insert(from)),
-            Reply::Rejected(RequestError::Unsettled) => drop(lookup.unsettled.insert(from)),
-            Reply::Rejected(RequestError::Undecided) => {
+            Reply::Rejected(why @ (RequestError::Unsettled | RequestError::Undecided)) => {
+                let is_outright = why == RequestError::Unsettled && context.peers.speaks(from, 6);
                 lookup.unsettled.insert(from);
-                lookup.undecided += 1;
+                lookup.undecided += usize::from(!is_outright);
             }
+            Reply::Rejected(RequestError::Fenced) => drop(lookup.refusers.insert(from)),
             _ => {}
         }
     }
@@ -256,6 +262,7 @@ impl Lookups {
         let wait = (tuning::DISK_TIME + round_trip * 2).min(CALLER_TIMEOUT / 4);
         context.owed.review(context.now, &context.peers, wait);
 
+        self.renew_refused(context, wait);
         let mut found = Vec::new();
         self.open.retain(|&id, lookup| {
             if lookup.receipt.is_none() && is_needless(lookup.slot, &self.wanted[&lookup.slot]) {
@@ -332,6 +339,28 @@ impl Lookups {
         found
     }
 
+    /// Asks again under the newest lineup, and under a new id, so that no earlier denial counts. Liars can refuse any lineup, and
+    /// change ours at will. So unless an honest validator is among the refusers, the others first get the time to `wait`.
+    fn renew_refused(&mut self, context: &mut Context, wait: Duration) {
+        let is_due = |_: &RequestId, lookup: &mut Lookup| {
+            let has_waited = lookup.widened.is_some_and(|at| context.now >= at + wait);
+            let is_refused = lookup.refusers.len() > context.network.faults()
+                || (has_waited && !lookup.refusers.is_empty());
+            is_refused
+                && lookup.unsettled.len() < context.network.quorum()
+                && lookup.lineup != *context.lineups.current()
+        };
+        for (_, mut lookup) in Vec::from_iter(self.open.extract_if(.., is_due)) {
+            lookup.lineup = context.lineups.current().clone();
+            lookup.refusers.clear();
+            lookup.unsettled.clear();
+            (lookup.undecided, lookup.widened) = (0, Some(context.now));
+            let again = Vec::from_iter(lookup.asked.difference(&lookup.not_kept).copied());
+            self.open
+                .insert(context.ask(again, lookup.request()), lookup);
+        }
+    }
+
     /// Asks a few of the validators that said the slot is settled, or else a few that are prompt.
     fn start(&mut self, context: &mut Context, slot: Slot) {
         let hints = self.wanted[&slot].hints.clone();
@@ -343,13 +372,13 @@ impl Lookups {
         let id = context.next_id();
         context.owed.sift(context.now, id, &mut likely);
         let asked = draw(context, likely, tuning::FIRST_FANOUT);
-        context.ask_again(id, asked.clone(), Request::Receipt(slot));
-
         let lookup = Lookup {
             slot,
+            lineup: context.lineups.current().clone(),
+            refusers: BTreeSet::new(),
             started: context.now,
             first_askers: self.wanted[&slot].askers.len(),
-            asked: asked.into_iter().collect(),
+            asked: asked.iter().copied().collect(),
             widened: None,
             reminded: context.now,
             receipt: None,
@@ -357,6 +386,7 @@ impl Lookups {
             undecided: 0,
             not_kept: BTreeSet::new(),
         };
+        context.ask_again(id, asked, lookup.request());
         self.open.insert(id, lookup);
     }
 }
@@ -369,6 +399,10 @@ fn draw(context: &mut Context, mut validators: Vec<ValidatorId>, count: usize) -
 }
 
 impl Lookup {
+    fn request(&self) -> Request {
+        Request::Receipt(self.slot, self.lineup.clone())
+    }
+
     fn has_answered(&self, validator: ValidatorId) -> bool {
         self.unsettled.contains(&validator) || self.not_kept.contains(&validator)
     }
@@ -384,7 +418,7 @@ impl Lookup {
             self.reminded = context.now;
             let silent = self.silent(context);
             self.asked.extend(&silent);
-            context.ask_again(id, silent, Request::Receipt(self.slot));
+            context.ask_again(id, silent, self.request());
         }
     }
 
@@ -405,7 +439,7 @@ impl Lookup {
         let all_answered = self
             .asked
             .iter()
-            .all(|&validator| self.has_answered(validator));
+            .all(|validator| self.has_answered(*validator) || self.refusers.contains(validator));
         let has_waited = context.now >= self.widened.unwrap_or(self.started) + wait;
         // With `f` or fewer who have settled the slot, one may be honest, so those do not count towards "not settled".
         let expired = self.not_kept.len() > context.network.faults();
@@ -447,7 +481,7 @@ impl Lookup {
             };
             self.widened = Some(context.now);
             self.asked.extend(&more);
-            context.ask_again(id, more, Request::Receipt(self.slot));
+            context.ask_again(id, more, self.request());
         }
         None
     }

@@ -20,7 +20,7 @@ use super::{
 };
 use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
-    Address, BASE_DEPTH, CreditsQuery, MAX_DEPTH, Receipt, Slot, ValidatorId,
+    Address, BASE_DEPTH, CreditsQuery, Lineup, MAX_DEPTH, Receipt, Slot, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
     wire::{AccountInfo, Delivery, Reply, Request, RequestError},
 };
@@ -155,7 +155,9 @@ impl QuorumCalls {
         slot: Slot,
     ) {
         let to = context.peers.up().collect();
-        self.start(context, client, ticket, to, Request::Receipt(slot));
+        // No denial counts here, so any lineup will do.
+        let request = Request::Receipt(slot, Lineup::ZERO);
+        self.start(context, client, ticket, to, request);
     }
 
     /// Fails at once if too few validators are new enough to answer.
@@ -557,8 +559,10 @@ impl QuorumCall {
             // Others have left out what its first reply showed, so it may not take that back.
             (request, _) if is_look(request) && self.replies.contains_key(&from) => false,
             (Request::Deliver(_), Reply::Delivered(_)) => true,
-            (Request::Receipt(slot), Reply::Receipt(receipt)) => receipt.transfer().slot() == *slot,
-            (Request::Receipt(_), Reply::Rejected(RequestError::NotKept)) => true,
+            (Request::Receipt(slot, _), Reply::Receipt(receipt)) => {
+                receipt.transfer().slot() == *slot
+            }
+            (Request::Receipt(..), Reply::Rejected(RequestError::NotKept)) => true,
             (Request::AccountInfo(address), Reply::AccountInfo(info)) => {
                 info.account
                     .is_none_or(|account| account.address == *address)
@@ -665,7 +669,7 @@ impl QuorumCall {
                 is_enough.then(|| Response::Credits(pages.cloned().collect()))
             }
             _ if self.replies.len() < quorum => None,
-            Request::Receipt(_) => {
+            Request::Receipt(..) => {
                 let receipts = Vec::from_iter(replies.filter_map(|reply| match reply {
                     Reply::Receipt(receipt) => Some(receipt),
                     _ => None,

@@ -359,6 +359,14 @@ pub mod siblings {
     pub const CUT_OFF_AFTER: Duration = Duration(1_500);
 }
 
+/// Following the chain of rosters.
+pub mod rosters {
+    use super::*;
+
+    /// The time between questions.
+    pub const ASK_EVERY: Duration = Duration(500);
+}
+
 /// Relaying messages between validators.
 pub mod relay {
     use super::Duration;

@@ -11,8 +11,8 @@ mod subscriber;
 mod voter;
 
 use crate::{
-    line::{Line, lock},
-    measure::{Clock, Micros, SECOND, Timeline, unix_ms},
+    line::{self, Line, lock},
+    measure::{Clock, Micros, SECOND, Timeline},
     summary::{LoadSummary, ServicesSummary, Summary},
     testnet::{Conduct, Files, Spec},
     traffic::{Mix, Shard},
@@ -360,6 +360,11 @@ impl Exam {
         read.ok()
     }
 
+    /// A batch of transfers from different senders, issued now.
+    fn batch(&self, transfers: Vec<SignedTransfer>) -> SignedBatch {
+        line::batch(&self.lines, transfers)
+    }
+
     async fn ask(&self, validator: ValidatorId, request: Request) -> Option<Reply> {
         self.lines[usize::from(validator)].ask(request).await
     }
@@ -372,9 +377,4 @@ impl Exam {
             None
         }
     }
-}
-
-/// A batch of transfers from different senders, issued now.
-fn batch(transfers: Vec<SignedTransfer>) -> SignedBatch {
-    SignedBatch::new(unix_ms(), transfers).expect("the transfers are well formed")
 }

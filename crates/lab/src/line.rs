@@ -1,24 +1,65 @@
 //! Asks validators directly, as any client may.
 
+use crate::measure::unix_ms;
+use lantern_core::LineupMaker;
 use lantern_net::{Frame, Link, LinkEvent, LinkLimits, NetworkFolder};
 use lantern_protocol::{
-    SecretKey, ValidatorId, decode,
+    Lineup, Network, SecretKey, SignedBatch, SignedTransfer, ValidatorId, Verify as _, decode,
     wire::{Reply, ReplyFrame, Request, RequestFrame, Status},
 };
 use std::{
     collections::HashMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
     time::Duration,
 };
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 /// Longer than a slow validator takes.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// A connection to one validator. Its replies are not verified here.
+/// Well within the grace of a claim.
+const POLL_EVERY: Duration = Duration::from_secs(1);
+
+/// Requests are numbered from zero up, so none has this id.
+const UNASKED: u64 = u64::MAX;
+
+/// A connection to one validator. Of its replies, only claims are verified here.
 pub struct Line {
-    link: Link,
+    link: Arc<Link>,
     asks: Arc<Mutex<Asks>>,
+    maker: Arc<Mutex<LineupMaker>>,
+}
+
+/// The lineup that names the highest claims that any of `lines` has been shown.
+pub fn lineup(lines: &[Line]) -> Lineup {
+    let mut all = lock(&lines[0].maker).clone();
+    for line in &lines[1..] {
+        all.merge(&lock(&line.maker));
+    }
+    all.lineup().clone()
+}
+
+/// A batch of `transfers` under that lineup, issued now.
+pub fn batch(lines: &[Line], transfers: Vec<SignedTransfer>) -> SignedBatch {
+    SignedBatch::under(lineup(lines), unix_ms(), transfers).expect("the lab's transfers form runs")
+}
+
+/// Asks for the claims that `maker` lacks, as a gateway does, for as long as the link is held.
+async fn poll_claims(link: Weak<Link>, maker: Arc<Mutex<LineupMaker>>) {
+    while let Some(link) = link.upgrade() {
+        let request = Request::Claims(lock(&maker).lineup().clone(), None);
+        if link.is_up() && link.version() >= request.version() {
+            link.send(Frame::new(&RequestFrame {
+                id: UNASKED,
+                request,
+            }));
+        }
+        drop(link);
+        sleep(POLL_EVERY).await;
+    }
 }
 
 #[derive(Default)]
@@ -58,7 +99,9 @@ impl Line {
         identity: Option<&SecretKey>,
     ) -> Self {
         let asks = Arc::<Mutex<Asks>>::default();
-        let shared = asks.clone();
+        let network = Network::clone(&folder.network);
+        let maker = Arc::new(Mutex::new(LineupMaker::new(&network)));
+        let (shared, shown_to) = (asks.clone(), maker.clone());
         let link = Link::spawn(
             folder.dialer(validator, identity),
             LinkLimits::default(),
@@ -73,16 +116,28 @@ impl Line {
                     asks.up = false;
                     asks.waiting.clear();
                 }
-                LinkEvent::Received(received) => {
-                    if let Ok(ReplyFrame { id, reply }) = decode(&received.bytes)
-                        && let Some(asker) = lock(&shared).waiting.remove(&id)
-                    {
-                        _ = asker.send(reply);
+                LinkEvent::Received(received) => match decode(&received.bytes) {
+                    // These also come ahead of a refusal, under its id.
+                    Ok(ReplyFrame {
+                        reply: Reply::Claims(shown),
+                        ..
+                    }) => {
+                        if shown.claims.verify(&network).is_ok() {
+                            lock(&shown_to).learn(&shown.claims);
+                        }
                     }
-                }
+                    Ok(ReplyFrame { id, reply }) => {
+                        if let Some(asker) = lock(&shared).waiting.remove(&id) {
+                            _ = asker.send(reply);
+                        }
+                    }
+                    Err(_) => {}
+                },
             },
         );
-        Self { link, asks }
+        let link = Arc::new(link);
+        tokio::spawn(poll_claims(Arc::downgrade(&link), maker.clone()));
+        Self { link, asks, maker }
     }
 
     /// Whether it is connected.
@@ -98,9 +153,8 @@ impl Line {
 
     /// Sends `request`, and ignores any reply.
     pub fn tell(&self, request: Request) {
-        // Requests are numbered from zero up, so none has this id.
         self.link.send(Frame::new(&RequestFrame {
-            id: u64::MAX,
+            id: UNASKED,
             request,
         }));
     }

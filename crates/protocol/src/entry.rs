@@ -28,7 +28,7 @@ use utoipa::ToSchema;
     ToSchema,
 )]
 pub struct Position {
-    /// When the validator last recovered, or zero. Indexes of different incarnations are unrelated.
+    /// It changes whenever the validator recovers, and is at first zero. Indexes of different incarnations are unrelated.
     #[schema(value_type = u64)]
     pub incarnation: Millis,
     /// How many records its log had held, votes included.

@@ -14,7 +14,7 @@ mod strained;
 mod sweep;
 mod world;
 
-pub use cluster::{Cluster, Conditions, Party};
+pub use cluster::{Cluster, Conditions, Party, ScriptedGateway};
 pub use disk::MemoryDisk;
 pub use founding::Founding;
 pub use strained::Strained;

@@ -458,7 +458,7 @@ fn an_archive_gets_each_receipt_once_after_it_has_installed_whatever_comes_betwe
         cluster.run(13_000);
         assert_eq!(exported(&mut cluster, archive), all);
         let slot = cluster.founding.transfer(0, 0, 0, 1).transfer.slot();
-        let receipt = cluster.ask(archive, Request::Receipt(slot));
+        let receipt = cluster.look_up(archive, slot);
         assert!(matches!(receipt, Some(Reply::Receipt(_))));
         assert_eq!(cluster.violations(), [""; 0]);
     }
@@ -668,7 +668,7 @@ fn a_peer_that_stays_down_does_not_fill_an_archives_log_with_lists() {
 fn assert_has_the_others_receipts(cluster: &mut Cluster) {
     for sender in [1, MANY_SENDERS] {
         let slot = cluster.founding.transfer(sender, 0, 0, 1).transfer.slot();
-        let receipt = cluster.ask(3, Request::Receipt(slot));
+        let receipt = cluster.look_up(3, slot);
         assert!(matches!(receipt, Some(Reply::Receipt(_))));
     }
 }
@@ -711,7 +711,7 @@ fn a_liar_that_gives_one_receipt_a_checkpoint_does_not_fill_an_archives_log_with
     assert!(cluster.run_until(30_000, is_level));
     let receipt = |sequence| {
         let slot = cluster.founding.transfer(0, sequence, 0, 1).transfer.slot();
-        match cluster.ask(0, Request::Receipt(slot)) {
+        match cluster.look_up(0, slot) {
             Some(Reply::Receipt(receipt)) => Entry::from(*receipt),
             other => panic!("{other:?}"),
         }
@@ -795,7 +795,7 @@ fn an_archive_gets_each_receipt_though_every_copy_of_its_list_is_damaged() {
         let settled = Vec::from_iter(0..cluster.account(0, 0).next);
         assert!(all == settled, "the archive gave up");
         let slot = cluster.founding.transfer(30, 0, 0, 1).transfer.slot();
-        let receipt = cluster.ask(3, Request::Receipt(slot));
+        let receipt = cluster.look_up(3, slot);
         assert!(matches!(receipt, Some(Reply::Receipt(_))));
         assert_eq!(cluster.violations(), [""; 0]);
     }

@@ -176,7 +176,7 @@ impl Validator {
             }
 
             // What this validator holds.
-            Request::Receipt(slot) => serve::on_receipt(replica, net, to, slot)?,
+            Request::Receipt(slot, lineup) => serve::on_receipt(replica, net, to, slot, &lineup)?,
             Request::AccountInfo(address) => {
                 serve::on_account_info(replica, net, to, &address, &[])?
             }

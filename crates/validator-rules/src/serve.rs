@@ -14,7 +14,7 @@ use super::{
     replica::{Finding, Replica, candidates},
 };
 use lantern_protocol::{
-    Account, Address, Digest, EntryId, Lane, Position, Slot,
+    Account, Address, Digest, EntryId, Lane, Lineup, Position, Slot,
     wire::{AccountInfo, LanesInfo, MAX_PAGE, Page, Reply, RequestError, Unseen},
 };
 use lantern_safety::LogIndex;
@@ -139,9 +139,12 @@ pub(super) fn on_receipt(
     net: &mut Net,
     to: Return,
     slot: Slot,
+    lineup: &Lineup,
 ) -> Result<(), RequestError> {
     let safety = replica.safety();
     if slot.sequence >= safety.ledger().next(&slot.lane()) {
+        // A quorum's denials are believed, so a process that has been replaced must not add to those of its successor's peers.
+        safety.check_lineup(lineup)?;
         return Err(match why_unsettled(replica, slot) {
             RequestError::Undecided if to.version < 6 => RequestError::Unsettled,
             why => why,

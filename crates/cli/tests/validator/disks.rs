@@ -356,7 +356,7 @@ async fn a_validator_that_has_reloaded_still_serves_its_older_receipts() {
     assert!(cluster.log(0).matches("loaded").count() > 2);
 
     let slot = cluster.run(1, 0..1, 1)[0].transfer.slot();
-    let reply = cluster.ask(0, Request::Receipt(slot)).await;
+    let reply = cluster.ask(0, Request::Receipt(slot, <_>::default())).await;
     assert!(matches!(reply, Some(Reply::Receipt(_))), "{reply:?}");
 }
 

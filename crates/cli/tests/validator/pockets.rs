@@ -256,7 +256,10 @@ async fn assert_has_every_receipt(cluster: &Cluster, id: ValidatorId) {
         for receipt in receipts {
             assert_eq!(receipt.verify(&cluster.folder.network), Ok(()));
             let by_slot = cluster
-                .ask(id, Request::Receipt(receipt.transfer().slot()))
+                .ask(
+                    id,
+                    Request::Receipt(receipt.transfer().slot(), <_>::default()),
+                )
                 .await;
             assert_eq!(by_slot, Some(Reply::Receipt(receipt.into())));
         }

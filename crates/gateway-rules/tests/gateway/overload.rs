@@ -124,7 +124,7 @@ fn liars_that_say_settled_in_a_backlog_do_not_get_everyone_asked_for_receipts() 
             ask:
                 RequestFrame {
                     id,
-                    request: Request::Receipt(_),
+                    request: Request::Receipt(..),
                 },
         } = effect
         {
@@ -157,7 +157,7 @@ fn an_accomplice_that_was_not_asked_does_not_get_everyone_asked_for_receipts() {
                 ask:
                     RequestFrame {
                         id,
-                        request: Request::Receipt(_),
+                        request: Request::Receipt(..),
                     },
             } = effect
             {

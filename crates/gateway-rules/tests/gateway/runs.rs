@@ -184,7 +184,7 @@ fn receipts_are_not_looked_up_for_transfers_that_have_been_confirmed_meanwhile()
     assert_eq!(
         world
             .requests()
-            .filter(|(_, request)| matches!(request, Request::Receipt(_)))
+            .filter(|(_, request)| matches!(request, Request::Receipt(..)))
             .count(),
         0
     );

@@ -187,8 +187,8 @@ impl Scripted {
             }
             Request::Vote(batch) => Some(self.vote(&batch)),
             Request::Certify(certificate) => self.settle(certificate).and(None),
-            Request::Receipt(_) if self.role == Role::Hoarder => None,
-            Request::Receipt(slot) => Some(self.receipt(slot)),
+            Request::Receipt(..) if self.role == Role::Hoarder => None,
+            Request::Receipt(slot, _) => Some(self.receipt(slot)),
             Request::Deliver(_) if self.role == Role::Deaf => {
                 Some(Reply::Delivered(Delivery::Parked))
             }

@@ -2,7 +2,7 @@
 
 use lantern_net::{Frame, Link};
 use lantern_protocol::{
-    BlsSignature, ShortKey, Signed, ValidatorId,
+    BlsSignature, Occasion, Receipt, ShortKey, Signed, ValidatorId,
     wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,8 +13,8 @@ pub struct Canvass {
     pub id: u64,
     /// Whose keys are wanted.
     pub keys_of: BTreeSet<ValidatorId>,
-    /// The request for shares, if they are wanted.
-    pub shorten: Option<Frame>,
+    /// The receipt whose shares are wanted.
+    pub shorten: Option<Box<Receipt>>,
     /// It is dropped once all have answered.
     pub heard: watch::Sender<Heard>,
 }
@@ -22,6 +22,8 @@ pub struct Canvass {
 /// The answers so far. Nothing in them has been checked.
 #[derive(Clone, Default)]
 pub struct Heard {
+    /// What the shares were asked on.
+    pub occasion: Option<Occasion>,
     pub keys: BTreeMap<ValidatorId, Signed<ShortKey>>,
     pub shares: BTreeMap<ValidatorId, BlsSignature>,
 }
@@ -44,9 +46,14 @@ pub struct Canvasses(BTreeMap<u64, Open>);
 
 impl Canvasses {
     /// Sends the questions behind all else that waits on each link.
-    pub fn begin(&mut self, canvass: Canvass, links: &[Link]) {
+    pub fn begin(&mut self, canvass: Canvass, occasion: Occasion, links: &[Link]) {
         let (id, request) = (canvass.id, Request::ShortKey);
         let ask_key = Frame::new(&RequestFrame { id, request });
+        let shorten = canvass.shorten.map(|receipt| {
+            let request = Request::Shorten(receipt, occasion.clone());
+            Frame::new(&RequestFrame { id, request })
+        });
+        (canvass.heard).send_modify(|heard| heard.occasion = Some(occasion));
         let mut open = Open {
             heard: canvass.heard,
             owe_keys: BTreeSet::new(),
@@ -59,7 +66,7 @@ impl Canvasses {
                 open.owe_keys.insert(seat);
                 link.send_last(ask_key.clone());
             }
-            if let Some(shorten) = &canvass.shorten {
+            if let Some(shorten) = &shorten {
                 open.owe_shares.insert(seat);
                 link.send_last(shorten.clone());
             }

@@ -1,94 +1,46 @@
-//! Following the chain of rosters, which says where validators have moved, and which clients ask for.
-//!
-//! Each roster proves itself, so validators are asked one at a time, in turn. A liar can only waste its own turn.
-//! At a start all are asked, since the chain may lack any number of rosters until a quorum has had none to add.
+//! Carries the questions of the rules' [`RosterFollower`], and shows its chain to the threads that serve clients.
 
+use lantern_gateway_rules::RosterFollower;
 use lantern_net::{Frame, Link};
-use lantern_protocol::{
-    Network, ProvedRoster, Rosters,
-    wire::{Request, RequestFrame},
-};
-use std::{
-    collections::BTreeSet,
-    time::{Duration, Instant},
-};
+use lantern_protocol::{Millis, Network, Rosters};
 use tokio::sync::watch;
 
-/// The time between questions. No payment waits for the answer.
-const ASK_EVERY: Duration = Duration::from_millis(500);
-
-pub struct RosterFollower {
+pub struct Following {
+    pub follower: RosterFollower,
     pub rosters: watch::Sender<Rosters>,
-    /// The validators, in the order of their turns. It is shuffled, so liars cannot choose to come in a row.
-    order: Vec<usize>,
-    ask_at: Instant,
-    /// Whether a quorum has had nothing to add since the start, and who has.
     pub has_caught_up: watch::Sender<bool>,
-    level: BTreeSet<usize>,
-    quorum: usize,
 }
 
-impl RosterFollower {
+impl Following {
     pub fn new(network: &Network) -> Self {
-        let mut order = Vec::from_iter(0..network.size());
-        order.sort_by_cached_key(|_| rand::random::<u64>());
         Self {
+            follower: RosterFollower::new(network, rand::random()),
             rosters: watch::Sender::new(Rosters::new(network)),
-            order,
-            ask_at: Instant::now(),
             has_caught_up: watch::Sender::new(false),
-            level: BTreeSet::new(),
-            quorum: network.quorum(),
         }
     }
 
-    /// Asks the next validator that can answer, if that is due.
-    pub fn ask(&mut self, now: Instant, links: &[Link]) {
-        if now < self.ask_at {
-            return;
-        }
-        self.ask_at = now + ASK_EVERY;
-
-        let request = Request::Rosters(self.rosters.borrow().rank());
-        if !*self.has_caught_up.borrow() {
-            self.ask_at = now + ASK_EVERY / 5;
-            let frame = Frame::new(&RequestFrame {
-                id: 0,
-                request: request.clone(),
-            });
-            for link in links.iter().filter(|link| link.is_up()) {
-                link.send(frame.clone());
-            }
-        } else if let Some(place) = self.order.iter().position(|&id| links[id].is_up()) {
-            links[self.order[place]].send(Frame::new(&RequestFrame { id: 0, request }));
-            self.order.rotate_left(place + 1);
-        }
-    }
-
-    /// That validator has nothing to add.
-    pub fn note_level(&mut self, validator: usize) {
-        if self.level.insert(validator) && self.level.len() == self.quorum {
+    /// Sends what is due, at this steady time.
+    pub fn tick(&mut self, now: Millis, links: &[Link]) {
+        if self.follower.has_caught_up() && !*self.has_caught_up.borrow() {
             self.has_caught_up.send_replace(true);
         }
+        let link = |seat| &links[usize::from(seat)];
+        if let Some((to, ask)) = self.follower.ask(now, |seat| link(seat).is_up()) {
+            let frame = Frame::new(&ask);
+            to.into_iter().for_each(|to| link(to).send(frame.clone()));
+        }
     }
 
-    /// Takes in a verified page. Returns whether it was news.
-    pub fn hear(&mut self, now: Instant, page: Vec<ProvedRoster>, links: &[Link]) -> bool {
-        let before = self.rosters.borrow().number();
-        if !(self.rosters).send_if_modified(|rosters| rosters.learn_all(page)) {
-            return false;
-        }
-        // More may follow.
-        self.ask_at = now;
-
-        let rosters = self.rosters.borrow();
-        if rosters.number() > before {
+    /// The chain has moved on.
+    pub fn publish(&self, links: &[Link]) {
+        let rosters = self.follower.rosters();
+        if rosters.number() > self.rosters.send_replace(rosters.clone()).number() {
             let (roster, protocol) = (rosters.number(), rosters.protocol().0);
             tracing::info!(roster, protocol, "a roster is open");
             for (seat, link) in (0..).zip(links) {
-                link.dialer().follow(&rosters, seat);
+                link.dialer().follow(rosters, seat);
             }
         }
-        true
     }
 }

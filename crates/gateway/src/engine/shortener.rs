@@ -10,17 +10,13 @@ use super::{
     workers::Workers,
 };
 use lantern_gateway_rules::Client;
-use lantern_net::Frame;
-use lantern_protocol::{
-    Millis, Network, Occasion, Receipt, Verified,
-    wire::{Request, RequestFrame},
-};
+use lantern_protocol::{Network, Receipt, Verified, encode};
 use lantern_short::{Combiner, KeyHints, KeyList, Settled, ShortReceipt};
 use parking_lot::Mutex;
 use std::{
     io,
     sync::{Arc, mpsc::Sender},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use tokio::{
     sync::watch,
@@ -67,14 +63,14 @@ impl Shortener {
         wanted: Option<KeyHints>,
     ) -> Option<ShortReceipt> {
         let gather = async {
-            let (dated, mut answers) = self.canvass(client, Some(&receipt)).await?;
-            let settled = Settled::of(&self.network, &receipt, &Occasion::Dated(dated));
+            let mut answers = self.canvass(client, Some(&receipt)).await?;
             loop {
                 answers.changed().await.ok()?;
                 if answers.borrow().shares.len() < self.network.quorum() {
                     continue;
                 }
                 let (heard, wanted) = (answers.borrow_and_update().clone(), wanted.clone());
+                let settled = Settled::of(&self.network, &receipt, heard.occasion.as_ref()?);
                 let made = self.work(move |combiner, network| {
                     let known_liars = combiner.liars().len();
                     learn(combiner, network, &heard);
@@ -94,7 +90,7 @@ impl Shortener {
 
     /// The keys that it has, once it has asked for those that it lacks.
     pub async fn keys(&self, client: Client) -> Option<KeyList> {
-        let (_, mut answers) = timeout(PATIENCE, self.canvass(client, None)).await.ok()??;
+        let mut answers = timeout(PATIENCE, self.canvass(client, None)).await.ok()??;
         let all_answer = async { while answers.changed().await.is_ok() {} };
         _ = timeout(KEYS_PATIENCE, all_answer).await;
 
@@ -106,18 +102,13 @@ impl Shortener {
         list.await
     }
 
-    /// Asks, in `client`'s turn, for the keys that are lacking, and for shares of `receipt`. Returns their date too.
+    /// Asks, in `client`'s turn, for the keys that are lacking, and for shares of `receipt`.
     async fn canvass(
         &self,
         client: Client,
         receipt: Option<&Receipt>,
-    ) -> Option<(Millis, watch::Receiver<Heard>)> {
-        let id = rand::random();
-        let frame = |dated| {
-            let request = Request::Shorten(receipt?.clone().into(), Occasion::Dated(dated));
-            Some(Frame::new(&RequestFrame { id, request }))
-        };
-        let bytes = frame(0).as_ref().map_or(0, Frame::size);
+    ) -> Option<watch::Receiver<Heard>> {
+        let bytes = receipt.map_or(0, |receipt| encode(receipt).len());
         let cost = SHORTEST_TURN.max(TURN_PER_BYTE * bytes as u32);
 
         let (turn, length) = self.turns.take_paced(client, cost, LONGEST_TURN).await;
@@ -133,17 +124,15 @@ impl Shortener {
             drop(turn);
         });
 
-        // It is dated after the wait for its turn, or a fence could overtake it.
-        let dated = SystemTime::UNIX_EPOCH.elapsed().ok()?.as_millis() as Millis;
         let (heard, answers) = watch::channel(Heard::default());
         let canvass = Canvass {
-            id,
+            id: rand::random(),
             keys_of,
-            shorten: frame(dated),
+            shorten: receipt.cloned().map(Box::new),
             heard,
         };
         self.inbox.send(Message::Canvass(canvass)).ok()?;
-        Some((dated, answers))
+        Some(answers)
     }
 
     async fn work<T: Send + 'static>(

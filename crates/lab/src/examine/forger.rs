@@ -70,9 +70,10 @@ async fn forgery(exam: &Exam, honest: &[ValidatorId], turn: u64) -> (SignedBatch
         amount: turn,
         reference: Reference::default(),
     };
-    let now = unix_ms();
+    let (now, lineup) = (unix_ms(), crate::line::lineup(&exam.lines));
     let [twin, forged] = [&owner, &thief].map(|key| {
-        SignedBatch::new(now, vec![transfer.sign(network, key)]).expect("it is well formed")
+        let signed = vec![transfer.sign(network, key)];
+        SignedBatch::under(lineup.clone(), now, signed).expect("it is well formed")
     });
     let vote = |id, key| Vote::new(network, id, key, &forged.batch.header(), Vec::new());
     let keys: Vec<_> = liars

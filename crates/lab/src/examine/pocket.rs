@@ -4,7 +4,7 @@
 //! sign the first in secret. So the sender holds a receipt that the validators cannot finish, and only
 //! their locks stand between it and a double spend. It keeps the receipt until the run ends.
 
-use super::{Exam, PAYERS, batch};
+use super::{Exam, PAYERS};
 use crate::{
     line::lock,
     measure::SECOND,
@@ -95,7 +95,7 @@ async fn make(exam: &Exam, index: u64) -> Option<Pocket> {
     let (voters, others) = honest.split_at_checked(network.quorum().checked_sub(liars.len())?)?;
     let signed = exam.sign(index, 0, 2 * index, AMOUNT, Act::Equivocate);
     let rival = exam.sign(index, 0, 2 * index + 1, AMOUNT + 1, Act::Equivocate);
-    let (first, second) = (batch(vec![signed]), batch(vec![rival]));
+    let (first, second) = (exam.batch(vec![signed]), exam.batch(vec![rival]));
     let (votes, _) = join(
         join_all(voters.iter().map(|&id| exam.vote(id, &first))),
         join_all(

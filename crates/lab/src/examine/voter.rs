@@ -1,8 +1,8 @@
 //! Presses one honest validator, without a pause, to forget itself: above all just after it comes back.
 
-use super::{Exam, PAYERS, batch};
+use super::{Exam, PAYERS};
 use crate::{
-    line::lock,
+    line::{lineup, lock},
     measure::{Micros, SECOND},
 };
 use lantern_checker::{Event, Fault};
@@ -32,10 +32,11 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
             exam.saw("times that a validator fell silent");
         }
         let account = rivals.batch.transfers()[0].sender;
-        let read = Read::new(vec![Query {
-            nonce: Nonce(rand::random()),
-            account,
-        }]);
+        let nonce = Nonce(rand::random());
+        let read = Read {
+            queries: vec![Query { nonce, account }],
+            lineup: lineup(&exam.lines),
+        };
         let (vote, barrier, look) = tokio::join!(
             exam.ask(id, Request::Vote(rivals.clone())),
             exam.ask(id, Request::Read(read)),
@@ -127,7 +128,7 @@ fn rivals(exam: &Exam, id: ValidatorId) -> Option<SignedBatch> {
         .collect();
     let (old, new) = all.split_at(all.len().saturating_sub(RIVALS));
     (!new.is_empty()).then(|| {
-        batch(
+        exam.batch(
             old.sample(&mut rand::rng(), RIVALS)
                 .chain(new)
                 .copied()

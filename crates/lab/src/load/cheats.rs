@@ -7,7 +7,6 @@
 use super::{Run, lost, probe, reads};
 use crate::{
     line::lock,
-    measure::unix_ms,
     testnet::{Conduct, Node},
     traffic::Due,
     wallets::{self, ACCOMPLICES},
@@ -227,8 +226,7 @@ fn shuffled(run: &Run, keep: impl Fn(ValidatorId) -> bool) -> Vec<ValidatorId> {
 impl Attempt {
     /// The batch of `signed`, which all have different senders.
     fn new(run: &Run, signed: Vec<SignedTransfer>) -> Self {
-        let batch =
-            SignedBatch::new(unix_ms(), signed).expect("the lab's transfers are well formed");
+        let batch = crate::line::batch(&run.lines, signed);
         run.record.add(Event::Batch(encode(&batch.batch)));
         Self {
             batch,

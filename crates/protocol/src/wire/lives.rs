@@ -21,6 +21,8 @@ pub struct ShownClaims {
     pub claims: Claims,
     /// Whether that lineup names a life for its seat that it has never heard of.
     pub wants_own: bool,
+    /// The number of its newest open roster. A maker that lacks that can use none of this.
+    pub roster: u16,
 }
 
 /// How far a process has got towards voting, from the least that can be relied on to the most.

@@ -34,7 +34,7 @@ impl Request {
             Self::Vote(signed) | Self::Finish(signed) => !signed.lineup.is_zero(),
             Self::Read(read) => !read.lineup.is_zero(),
             Self::LaneRead(read) => !read.lineup.is_zero(),
-            Self::Undecided(.., lineup) => !lineup.is_zero(),
+            Self::Undecided(.., lineup) | Self::Receipt(_, lineup) => !lineup.is_zero(),
             Self::Propose(cut) => !cut.statement.lineup.is_zero(),
             Self::Endorse(claim) => !claim.statement.lineup.is_zero(),
             Self::Ballot(ballot) => !ballot.statement.lineup.is_zero(),
@@ -79,7 +79,7 @@ impl Request {
             | Self::AwaitParts(_)
             | Self::Undecided(..)
             | Self::Credits(_)
-            | Self::Receipt(_)
+            | Self::Receipt(..)
             | Self::AccountInfo(_)
             | Self::Payments { .. }
             | Self::Notices { .. } => Purpose::Read,

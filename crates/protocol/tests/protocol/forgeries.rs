@@ -233,7 +233,7 @@ const REQUESTS: &[Sample<Request>] = &[
     |forger| Request::Deliver(forger.batch_entry()),
     |forger| Request::Deliver(forger.receipt().into()),
     |forger| Request::Proofs(vec![forger.equivocation(), forger.equivocation()]),
-    |_| Request::Receipt(slot()),
+    |_| Request::Receipt(slot(), Lineup::ZERO),
     |_| Request::AccountInfo(address(ALICE)),
     |_| Request::Read(Read::new(vec![reads::query()])),
     |forger| Request::AwaitParts((0..3).map(|signer| forger.part(signer)).collect()),
@@ -343,6 +343,7 @@ const REPLIES: &[Sample<Reply>] = &[
         Reply::Claims(ShownClaims {
             claims: forger.claims(),
             wants_own: false,
+            roster: 0,
         })
     },
     |forger| {
@@ -579,7 +580,7 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::Lodge(claims) => claims.0.len(),
         Request::LifeReport(..) | Request::WantBallot(..) => 0,
         Request::Shorten(receipt, _) => receipt.certificate.votes.len(),
-        Request::Receipt(_)
+        Request::Receipt(..)
         | Request::AccountInfo(_)
         | Request::Read(_)
         | Request::LaneRead(_)

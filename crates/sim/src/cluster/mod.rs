@@ -8,6 +8,7 @@
 mod anchor;
 mod budget;
 mod faults;
+mod gateway;
 mod host;
 mod reader;
 mod rosters;
@@ -17,6 +18,7 @@ mod watch;
 mod wires;
 
 use crate::{Founding, MemoryDisk, dice::Dice};
+pub use gateway::ScriptedGateway;
 use host::{Host, Task};
 use lantern_protocol::{
     Millis, ValidatorId, Verified,

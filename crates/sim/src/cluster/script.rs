@@ -7,7 +7,7 @@ use super::{Cluster, Party};
 use lantern_protocol::{
     Account, Balance, Certificate, Entry, InclusionBuilder, LaneBalance, LaneProof, LaneQuery,
     LaneWitness, Life, Lineup, Millis, Nonce, Query, Read, ReadProof, Receipt, SignedBatch,
-    SignedTransfer, ValidatorId, Vote, Witness,
+    SignedTransfer, Slot, ValidatorId, Vote, Witness,
     wire::{Delivery, Reply, Request, RequestError, RequestFrame, VoteRefusal},
 };
 use std::collections::BTreeMap;
@@ -71,6 +71,11 @@ impl Cluster {
         // The claims that come ahead of a refusal are not the reply.
         let mut replies = std::iter::from_fn(|| self.await_reply(id, end)).map(|(_, reply)| reply);
         replies.find(|reply| !matches!(reply, Reply::Claims(_)))
+    }
+
+    /// Asks one validator for the receipt of a `slot`.
+    pub fn look_up(&mut self, validator: ValidatorId, slot: Slot) -> Option<Reply> {
+        self.ask(validator, Request::Receipt(slot, self.lineup()))
     }
 
     /// The next reply to the client's request with this `id`, and who sent it, if one comes by `end`.

@@ -53,6 +53,7 @@ impl LiesAboutLives {
             Request::Claims(..) => Reply::Claims(ShownClaims {
                 claims: self.with_own(mouth),
                 wants_own: true,
+                roster: u16::MAX,
             }),
             _ => return,
         };

@@ -179,12 +179,7 @@ fn a_restart_keeps_the_receipts_that_are_still_in_the_log() {
             .collect();
         slots
             .into_iter()
-            .filter(|&id| {
-                matches!(
-                    cluster.ask(0, Request::Receipt(id)),
-                    Some(Reply::Receipt(_))
-                )
-            })
+            .filter(|&id| matches!(cluster.look_up(0, id), Some(Reply::Receipt(_))))
             .collect::<Vec<_>>()
     };
 

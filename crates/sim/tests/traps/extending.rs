@@ -108,7 +108,7 @@ fn no_receipt_that_was_acknowledged_is_lost_to_a_power_cut_or_an_install() {
                     if cluster.deliver(2, receipt.clone()) == Ok(Delivery::Settled) && is_news {
                         settled = leaf as u64 + 1;
                         // An install reloads the validator, which drops what it was asked.
-                        let ask = Request::Receipt(receipt.transfer().slot());
+                        let ask = Request::Receipt(receipt.transfer().slot(), cluster.lineup());
                         let shown = cluster.ask(2, ask.clone()).or_else(|| cluster.ask(2, ask));
                         assert!(
                             matches!(&shown, Some(Reply::Receipt(shown)) if **shown == receipt),

@@ -100,7 +100,11 @@ fn a_seat_is_told_of_the_life_that_a_maker_names_for_it() {
         Editor::wrap(inner, move |reply| {
             if let Reply::Status(_) = reply {
                 let (claims, wants_own) = (Claims(vec![claim.clone()]), false);
-                *reply = Reply::Claims(lantern_protocol::wire::ShownClaims { claims, wants_own });
+                *reply = Reply::Claims(lantern_protocol::wire::ShownClaims {
+                    claims,
+                    wants_own,
+                    roster: 0,
+                });
             }
         })
     });

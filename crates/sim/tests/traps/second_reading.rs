@@ -45,7 +45,6 @@ pub(super) fn pays_the_rival(cluster: &mut Cluster, process: Party) -> bool {
 
 /// Bug Z4061. Validator 2 holds the floor that ends the first process's life. With the liar, those two are a quorum.
 #[test]
-#[should_panic(expected = "a quorum denied a receipt")]
 fn a_replaced_process_helps_to_deny_no_receipt() {
     let mut cluster = of_four();
     cluster.isolate(0);
@@ -58,8 +57,10 @@ fn a_replaced_process_helps_to_deny_no_receipt() {
     cluster.divert(cluster.client(), 0);
     let slot = (cluster.founding.transfer(ALICE, 0, SHOP, 100).transfer).slot();
     let denial = Some(Reply::Rejected(RequestError::Unsettled));
-    let denies = |id| cluster.ask(id, Request::Receipt(slot)) == denial;
-    assert!(![0, 2].into_iter().all(denies), "a quorum denied a receipt");
+    for lineup in [Lineup::ZERO, cluster.lineup()] {
+        let denies = |id| cluster.ask(id, Request::Receipt(slot, lineup.clone())) == denial;
+        assert!(![0, 2].into_iter().all(denies), "a quorum denied a receipt");
+    }
 }
 
 /// Validator 0 gets a true word about its disk, and is cut off before its claim has left. A standby then takes over, pays the shop

@@ -154,13 +154,11 @@ fn one_long_run_cannot_swell_a_collectors_batch_though_its_window_has_grown() {
 /// Bug Z1580.
 #[test]
 fn a_voter_does_not_call_a_slot_unsettled_while_its_lock_may_be_certified() {
-    use lantern_protocol::wire::{Reply, Request, RequestError};
+    use lantern_protocol::wire::{Reply, RequestError};
     let mut cluster = cluster();
     let [paid, unsent] = [0, 1].map(|it| cluster.founding.transfer(ALICE, it, SHOP, 10));
     let look_up = |cluster: &mut Cluster, signed: SignedTransfer| {
-        cluster
-            .ask(0, Request::Receipt(signed.transfer.slot()))
-            .unwrap()
+        cluster.look_up(0, signed.transfer.slot()).unwrap()
     };
     scatter(&mut cluster);
     pocket(&mut cluster, &[paid], &[0, 1]);

@@ -6,8 +6,9 @@ use super::{
     reboots::{reboot, spends_again},
     *,
 };
-use lantern_protocol::{Protocol, Roster, Step, wire::RequestError};
-use lantern_sim::Conditions;
+use lantern_gateway_rules::Call;
+use lantern_protocol::{Protocol, Roster, Step, api::Code, wire::RequestError};
+use lantern_sim::{Conditions, ScriptedGateway};
 
 pub(super) fn upgraded(is_anchored: bool) -> Cluster {
     let mut cluster = Cluster::stopped(founding_of_four(), Conditions::default(), 0);
@@ -145,4 +146,42 @@ fn a_vote_that_was_fenced_off_before_the_switch_stays_useless() {
         spends_again(&mut cluster, &[0, 1], &[LIAR]),
         "the forgotten vote bound nobody"
     );
+}
+
+/// One gateway runs throughout. The other starts once seat 0 has left life 0, so its first batch is refused.
+#[test]
+fn gateways_pay_and_look_up_across_the_switch() {
+    let mut cluster = upgraded(false);
+    let mut steady = ScriptedGateway::start(&mut cluster);
+    let mut sequences = 0..;
+    let mut pays = |gateway: &mut ScriptedGateway, cluster: &mut Cluster| {
+        let signed = (cluster.founding).transfer(BOB, sequences.next().unwrap(), SHOP, 1);
+        let began = cluster.now();
+        gateway.pay(cluster, signed).unwrap();
+        assert!(cluster.now() < began + 2_000);
+    };
+
+    approve(&mut cluster);
+    while !ALL.iter().all(|&id| has_lineups(&cluster, id)) {
+        pays(&mut steady, &mut cluster);
+        steady.run(&mut cluster, 500);
+    }
+    cluster.wipe(0);
+    cluster.start(0);
+    while !cluster.is_voting(0) {
+        pays(&mut steady, &mut cluster);
+        steady.run(&mut cluster, 500);
+    }
+    assert_eq!(*steady.rules.lineup(), cluster.lineup());
+    assert!(!cluster.lineup().is_zero());
+
+    cluster.crash(LIAR);
+    pays(&mut steady, &mut cluster);
+    let mut fresh = ScriptedGateway::start(&mut cluster);
+    pays(&mut fresh, &mut cluster);
+
+    let unused = cluster.founding.transfer(ALICE, 0, SHOP, 1).transfer.slot();
+    let answer = ScriptedGateway::start(&mut cluster).call(&mut cluster, Call::Receipt(unused));
+    assert_eq!(answer, Err(Code::NotFound.into()));
+    assert_eq!(cluster.violations(), [""; 0]);
 }

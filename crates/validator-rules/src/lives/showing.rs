@@ -20,6 +20,7 @@ pub(crate) fn lineup_of(request: &Request) -> Option<Lineup> {
         Request::LaneRead(read) => Some(read.lineup.clone()),
         Request::Shorten(_, Occasion::Dated(_)) => Some(Lineup::ZERO),
         Request::Undecided(.., lineup)
+        | Request::Receipt(_, lineup)
         | Request::Shorten(_, Occasion::Lineup(lineup))
         | Request::WantBallot(_, lineup) => Some(lineup.clone()),
         _ => None,
@@ -51,11 +52,12 @@ pub(crate) fn show_claims(
             .is_ok()
     {
         let claims = Claims(claims);
-        net.reply_at_once(
-            replica,
-            to,
-            Reply::Claims(ShownClaims { claims, wants_own }),
-        );
+        let shown = ShownClaims {
+            claims,
+            wants_own,
+            roster: safety.rosters().number(),
+        };
+        net.reply_at_once(replica, to, Reply::Claims(shown));
     }
 }
 

@@ -1,18 +1,13 @@
 //! What attackers have in common: lines to the validators, ways to keep nodes busy, and counts of what was sent.
 
 use crate::{
-    line::Line,
-    load::stream,
-    measure::{SECOND, unix_ms},
-    pressure::Scene,
-    testnet::Conduct,
-    wallets::Wallet,
+    line::Line, load::stream, measure::SECOND, pressure::Scene, testnet::Conduct, wallets::Wallet,
 };
 use anyhow::Result;
 use futures_util::{SinkExt, StreamExt};
 use lantern_net::Frame;
 use lantern_protocol::{
-    SignedBatch, SignedTransfer, ValidatorId, encode,
+    SignedTransfer, ValidatorId, encode,
     wire::{Request, RequestFrame},
 };
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
@@ -98,10 +93,7 @@ impl Flood {
             tasks.spawn(self.clone().submit(stream::url(url), next));
         }
 
-        let batches = lists
-            .iter()
-            .map(|list| SignedBatch::new(unix_ms(), list.clone()));
-        let batches: Arc<[_]> = batches.collect::<Result<_, _>>()?;
+        let batches: Arc<[_]> = lists.iter().map(|list| self.batch(list.clone())).collect();
         let request = move || Request::Vote(batches[rand::random_range(0..batches.len())].clone());
         self.ask_validators(tasks, lists[0].len() as u64, redials, request);
         Ok(())

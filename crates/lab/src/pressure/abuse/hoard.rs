@@ -14,7 +14,6 @@
 use super::{
     Abuse, Flood,
     flood::{PAUSE, in_parallel},
-    voting::batch,
 };
 use crate::{
     measure::SECOND,
@@ -183,7 +182,7 @@ impl Hoarder {
             .iter()
             .map(|key| self.sign(key, 0, self.wallet.address(), length));
         let rivals: Vec<_> = rivals.collect();
-        let rival_batch = batch(rivals.clone());
+        let rival_batch = self.flood.batch(rivals.clone());
 
         // Two groups take turns, since it takes more than f validators to stop the network.
         let mut majority = self.flood.honest.clone();
@@ -195,7 +194,7 @@ impl Hoarder {
         // The runs are shown only once their rivals are certified. So they can never settle, and are left out of
         // the record: the checker objects if one does.
         if let Some(certificate) = self.flood.certify(&rival_batch, &majority).await {
-            let locked = self.lock(&batch(runs), &minority).await;
+            let locked = self.lock(&self.flood.batch(runs), &minority).await;
             self.count(locked, 1);
             self.flood.deliver(&rival_batch, certificate);
             self.record(&rivals, Act::Abandon);
@@ -219,8 +218,8 @@ impl Hoarder {
         self.record(&runs, Act::Equivocate);
 
         let (left, right) = self.flood.honest.split_at(self.flood.honest.len() / 2);
-        let one = batch(runs);
-        let other = batch(other_runs);
+        let one = self.flood.batch(runs);
+        let other = self.flood.batch(other_runs);
         let (at_left, at_right) = join(self.lock(&one, left), self.lock(&other, right)).await;
         self.count([at_left, at_right].concat(), 0);
         self.frozen += accounts.len() as u64;
@@ -262,7 +261,7 @@ impl Hoarder {
     async fn settle(&self, transfers: Vec<SignedTransfer>) -> Option<()> {
         let scene = &self.flood.scene;
         while scene.clock.now() < scene.span + GRACE {
-            let batch = batch(transfers.clone());
+            let batch = self.flood.batch(transfers.clone());
             if let Some(certificate) = self.flood.certify(&batch, &self.flood.honest).await {
                 self.flood.deliver(&batch, certificate);
                 self.record(&transfers, Act::Abandon);

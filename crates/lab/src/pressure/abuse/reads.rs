@@ -35,8 +35,12 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
         });
     }
 
-    flood.ask_validators(&mut tasks, 1, false, || match rand::random() {
-        true => Request::Read(Read::new((0..MAX_QUERIES).map(|_| query()).collect())),
+    let asker = flood.clone();
+    flood.ask_validators(&mut tasks, 1, false, move || match rand::random() {
+        true => Request::Read(Read {
+            queries: (0..MAX_QUERIES).map(|_| query()).collect(),
+            lineup: crate::line::lineup(&asker.lines),
+        }),
         false => Request::Export(Position::default()),
     });
     flood.run_to_the_end(tasks).await;

@@ -3,7 +3,7 @@
 //! Each validator holds different ones, so every collector's batch is as large as can be, and is new to its voters. Honest
 //! validators then ask each other for much work, and it must not hold up what else they ask, on which reads depend.
 
-use super::{Abuse, Flood, flood::in_parallel, voting::batch};
+use super::{Abuse, Flood, flood::in_parallel};
 use crate::{
     measure::{Micros, SECOND},
     wallets::{self, Wallet},
@@ -81,7 +81,7 @@ async fn abandon(
     transfers: Vec<SignedTransfer>,
     audience: Vec<ValidatorId>,
 ) -> usize {
-    let batch = batch(transfers.clone());
+    let batch = flood.batch(transfers.clone());
     let votes: Vec<_> = flood.show(&batch, &audience).collect().await;
     let is_locked = votes.iter().any(|vote| vote.shortfalls.is_empty());
 

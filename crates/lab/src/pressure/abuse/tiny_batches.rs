@@ -1,17 +1,12 @@
 //! Funded transfers, one to a batch, which the attacker leaves for others to finish.
 
 use super::{Abuse, Flood, flood::PAUSE};
-use crate::{
-    load::stream,
-    measure::{SECOND, unix_ms},
-    pressure::Scene,
-    wallets,
-};
+use crate::{load::stream, measure::SECOND, pressure::Scene, wallets};
 use anyhow::Result;
 use futures_util::future::join_all;
 use lantern_checker::{Act, Event};
 use lantern_protocol::{
-    SignedBatch, SignedTransfer,
+    SignedTransfer,
     wire::{Reply, Request},
 };
 use serde_json::{Value, json};
@@ -76,7 +71,7 @@ async fn abandon(flood: &Flood, signed: SignedTransfer) {
 
     let mut act = Act::Stray;
     while act == Act::Stray && clock.now() < span + 10 * SECOND {
-        let batch = SignedBatch::new(unix_ms(), vec![signed]).expect("one transfer is a run");
+        let batch = flood.batch(vec![signed]);
         let replies = join_all(
             flood
                 .lines

@@ -1,7 +1,7 @@
 //! Doing a gateway's job by hand: showing one batch to chosen validators, and gathering their votes.
 
 use super::Flood;
-use crate::measure::unix_ms;
+use crate::line;
 use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
 use lantern_protocol::{
     Certificate, Entry, SignedBatch, SignedTransfer, ValidatorId, Vote,
@@ -9,12 +9,12 @@ use lantern_protocol::{
 };
 use std::{future::ready, sync::atomic::Ordering::Relaxed};
 
-/// A batch of `transfers`, issued now.
-pub fn batch(transfers: Vec<SignedTransfer>) -> SignedBatch {
-    SignedBatch::new(unix_ms(), transfers).expect("an attacker's transfers form runs")
-}
-
 impl Flood {
+    /// A batch of `transfers`, issued now.
+    pub fn batch(&self, transfers: Vec<SignedTransfer>) -> SignedBatch {
+        line::batch(&self.lines, transfers)
+    }
+
     /// Shows `batch` to `validators`, and yields their votes as they come. A faulty validator's vote is ignored:
     /// these attackers have no accomplice, and what only a liar claims to hold proves nothing.
     pub fn show(

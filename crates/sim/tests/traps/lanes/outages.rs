@@ -96,7 +96,7 @@ fn a_read_or_a_lookup_ends_the_backoff_of_an_opening() {
         if is_read {
             cluster.read(SHOP, HONEST);
         } else {
-            cluster.ask(0, Request::Receipt(opening.transfer.slot()));
+            cluster.look_up(0, opening.transfer.slot());
         }
         assert!(cluster.run_until(5_000, |cluster| rows(cluster, 0).len() == 5));
     }
@@ -118,7 +118,7 @@ fn the_first_lookup_waits_for_a_try_however_recent_the_last_was() {
 
 /// Why validator 0 shows no receipt, if it shows none.
 fn look_up(cluster: &mut Cluster, signed: SignedTransfer) -> Option<RequestError> {
-    match cluster.ask(0, Request::Receipt(signed.transfer.slot())) {
+    match cluster.look_up(0, signed.transfer.slot()) {
         Some(Reply::Rejected(why)) => Some(why),
         _ => None,
     }
