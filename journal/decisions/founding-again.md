@@ -26,6 +26,12 @@ Each fix narrowed one story. The last refused the command beyond `2f` lost disks
 - **It settles by the safety crate's replay,** under a throwaway key. A first sketch only added and subtracted. That can leave a balance below zero when a credit is lost, and undoing it cascades.
 - **It pays over a gap.** A validator parks a transfer whose predecessor is missing. Here the predecessor will never come, and its money has stayed with the sender. So the later receipt is honoured.
 
+## What ran
+
+We followed the guide on a local network: a payment, a merge of two stores, a new ceremony, and a payment from the old wallet's folder. The shop refused its old books, and began new ones.
+
+Stores were then copied from four validators as they ran, with a million wallets and 510,000 transfers since the genesis. One took 4.2 s and 470 MiB to merge, and all four 7.2 s. That is one run each, of an unoptimised build on a busy machine.
+
 ## What it costs
 
 - Every client must move to the new genesis, even for `f + 1` lost disks, where the old way needed nothing of them.
