@@ -5,7 +5,7 @@
 //! `CRAMPED` gives disks that fill, and `SLUGGISH` unread answers and stalled jobs. `LANES` gives thaws and hostile openings.
 //! `LISTED` has validators list the gateways.
 //! `ROSTERS` gives operators who quarrel over rosters.
-//! `LINEUPS` founds the network in version 2.
+//! `FENCES` founds the network in version 1.
 
 use lantern_sim::{Options, sweep};
 use std::process::ExitCode;
@@ -32,7 +32,7 @@ fn main() -> ExitCode {
         lanes: std::env::var_os("LANES").is_some(),
         listed: std::env::var_os("LISTED").is_some(),
         rosters: std::env::var_os("ROSTERS").is_some(),
-        lineups: std::env::var_os("LINEUPS").is_some(),
+        fences: std::env::var_os("FENCES").is_some(),
         ..Options::default()
     };
     let sweep = sweep(

@@ -16,7 +16,7 @@ mod world;
 
 pub use cluster::{Cluster, Conditions, Party, ScriptedGateway};
 pub use disk::MemoryDisk;
-pub use founding::Founding;
+pub use founding::{Founding, under_fences};
 pub use strained::Strained;
 pub use sweep::{Failure, Sweep, sweep};
 pub use world::{Options, Outcome, simulate};

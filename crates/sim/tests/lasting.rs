@@ -38,11 +38,9 @@ impl Attack {
             checkpoint_bytes: 6_000,
             ..Default::default()
         };
-        let mut cluster = Cluster::new(Founding::new(
-            validators,
-            &[BALANCE; ATTACKERS + 1],
-            parameters,
-        ));
+        let mut cluster = Cluster::new(lantern_sim::under_fences(|| {
+            Founding::new(validators, &[BALANCE; ATTACKERS + 1], parameters)
+        }));
         cluster.corrupt(LIAR, None);
         assert!(cluster.run_until(60_000, |cluster| cluster.is_voting(LIAR)));
 

@@ -13,7 +13,7 @@ fn cluster() -> Cluster {
 
 #[test]
 fn a_false_report_does_not_shut_out_its_sender_for_ever() {
-    let mut cluster = cluster();
+    let mut cluster = lantern_sim::under_fences(cluster);
     cluster.crash(2);
     cluster.corrupt(3, Some(Kind::LiesInRecovery));
     // Only some of the liar's reports give a position that can never be reached.

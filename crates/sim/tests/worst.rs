@@ -81,8 +81,18 @@ fn it_votes_late_before_a_status() {
 }
 
 #[test]
-fn it_keeps_every_peer_fenced() {
+fn it_keeps_every_floor_rising() {
     let mut cluster = cluster();
+    for _ in 0..3 {
+        let stale = batch(&cluster, 1);
+        cluster.run(8_200);
+        assert!(HONEST.iter().all(|&id| cluster.vote(id, &stale).is_err()));
+    }
+}
+
+#[test]
+fn it_keeps_every_peer_fenced() {
+    let mut cluster = lantern_sim::under_fences(cluster);
     let stale = batch(&cluster, 1);
     cluster.run(cluster.founding.network.parameters().skew_ms);
     let before = HONEST.map(|id| cluster.count(id, Event::Fenced));

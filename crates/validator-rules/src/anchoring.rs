@@ -170,8 +170,15 @@ impl Anchoring {
 
     fn claim(&mut self, restore: &mut Restore, row: Row) -> Step {
         // The record lengthens the log, which could hide from the witness that it was short.
-        if self.testimony.exposes(restore.replay.position()) {
+        let is_exposed = self.testimony.exposes(restore.replay.position());
+        if is_exposed {
             self.standing = Standing::Old;
+        }
+        // Another's claim may be a stray start's, which an operator can overrule. But this very log has got further.
+        let claims = [row.head(), restore.head()].map(|it| it.map(|head| head.claim()));
+        let is_behind = self.standing == Standing::Old && claims[0] == claims[1];
+        if restore.replay.has_lineups() && (is_exposed || is_behind) {
+            restore.condemn();
         }
         // Nor may it cancel an operator's word. A log that the row shows to be old recovers all the same.
         // Under lineups a founder's is one too, since a claim ends any life that has run.

@@ -42,12 +42,12 @@ pub struct Args {
     /// Have validators list the gateways, and so send each other the barriers of their reads.
     #[arg(long)]
     listed: bool,
-    /// Found the network without lanes, and have operators quarrel over the rosters that switch them on.
+    /// Have operators quarrel over rosters. With `--fences`, those switch lanes on.
     #[arg(long)]
     rosters: bool,
-    /// Found the network in version 2, which has lineups in place of fences and tenures.
+    /// Found the network in version 1, which has fences and tenures in place of lineups.
     #[arg(long)]
-    lineups: bool,
+    fences: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -68,7 +68,7 @@ pub fn run(
         lanes,
         listed,
         rosters,
-        lineups,
+        fences,
         narrate,
     }: Args,
     json: bool,
@@ -89,7 +89,7 @@ pub fn run(
             lanes,
             listed,
             rosters,
-            lineups,
+            fences,
             narrate,
         },
     );

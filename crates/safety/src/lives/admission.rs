@@ -21,18 +21,19 @@
 
 use crate::{Adopted, ImpossibleLock, Instant, Safety, reports_needed};
 use lantern_protocol::{
-    Life, Position, Signed, Slot, ValidatorId,
+    Life, Lineup, Position, Signed, Slot, ValidatorId,
     wire::{Claims, LifeReport, LifeStage, Request, Survey},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
 pub(super) struct Admission {
     /// The latest whole report of each peer.
     reports: BTreeMap<ValidatorId, Reported>,
     round: Round,
-    /// The peers that have known of no higher claim, since the start or the last break.
-    denials: BTreeSet<ValidatorId>,
+    /// The peers that have known of no higher claim, since the start or the last break. Each has the life in which it said so,
+    /// unless it may have forgotten one.
+    denials: BTreeMap<ValidatorId, Option<Life>>,
     /// Whether there has been a break, and too few of those since.
     is_after_break: bool,
 }
@@ -56,6 +57,12 @@ struct Round {
     members: BTreeMap<ValidatorId, Option<Signed<Life>>>,
     /// Those that hold all those claims and ours, in the order that they said so.
     lodged: Vec<(ValidatorId, LifeStage)>,
+}
+
+impl Round {
+    fn has_member(&self, peer: ValidatorId, life: Life) -> bool {
+        life == life_of(self.members[&peer].as_ref())
+    }
 }
 
 /// How far the lodging had got when a report was asked for: the round, and how many had lodged in it.
@@ -158,17 +165,28 @@ impl Safety {
     }
 
     /// Takes the answer of `peer` to a `lodging` that was sent after the last break. The caller sees to its `your_end`.
+    /// `shown` names the highest claims that it has been shown.
     pub fn take_survey(
         &mut self,
         now: Instant,
         peer: ValidatorId,
         lodging: &Lodging,
         survey: &Survey,
+        shown: &Lineup,
     ) {
         if let Some(claim) = survey.your_claim.as_ref().filter(|it| it.signer == self.me) {
             self.raise_floor(now, claim);
         }
-        self.lives.admission.denials.insert(peer);
+        let life = match survey.stage {
+            LifeStage::Lost | LifeStage::Doubting => None,
+            LifeStage::Vouched => Some(shown.life(peer)),
+            LifeStage::Restarting | LifeStage::Voting => Some(life_of(survey.claim.as_ref())),
+        };
+        let denials = &mut self.lives.admission.denials;
+        denials.insert(peer, life);
+        for (&peer, life) in denials {
+            life.take_if(|life| *life < shown.life(peer));
+        }
         if self.has_denials() && !self.is_superseded() {
             self.lives.admission.is_after_break = false;
         }
@@ -184,15 +202,20 @@ impl Safety {
 
 /// A whole store.
 impl Safety {
-    /// Whether `n - f - 1` peers have answered since its start, or the last break. A higher claim would have ended its life.
+    /// Whether enough peers have answered since its start, or the last break. A higher claim would have ended its life.
+    /// That is all, or else `n - f - 1`, of whom those that have neither forgotten nor been replaced share `f + 1` with any `r`.
     pub fn has_denials(&self) -> bool {
-        self.lives.admission.denials.len() + 1 >= self.network.quorum()
+        let denials = &self.lives.admission.denials;
+        let (network, sure) = (&self.network, denials.values().flatten().count());
+        let meets_reporters = sure + reports_needed(network) >= network.size() + network.faults();
+        (meets_reporters && denials.len() + 1 >= network.quorum())
+            || denials.len() + 1 == network.size()
     }
 
     /// Its hold on the anchor has had a break. Nothing leaves until it [has denials](Self::has_denials) again.
     pub fn await_denials(&mut self) {
         let admission = &mut self.lives.admission;
-        (admission.is_after_break, admission.denials) = (true, BTreeSet::new());
+        (admission.is_after_break, admission.denials) = (true, BTreeMap::new());
     }
 
     pub(crate) fn awaits_denials(&self) -> bool {
@@ -220,7 +243,7 @@ impl Safety {
 
         let is_new_voter = stage == LifeStage::Voting && held.is_none_or(|it| it.stage != stage);
         let is_due_in_round = round.lodged.iter().any(|(other, _)| *other == peer)
-            && held.is_none_or(|it| it.asked != asked)
+            && held.is_none_or(|it| it.asked != asked || !round.has_member(peer, it.life))
             && self.could_count_doubters(round.lodged.iter().map(|(_, stage)| *stage));
         let ours = self
             .claim()
@@ -335,8 +358,7 @@ impl Safety {
         let round = &self.lives.admission.round;
         let among_first = |count: usize| {
             let answer = |(peer, _): &(ValidatorId, _)| {
-                let is_same_life =
-                    |it: &&Reported| it.life == life_of(round.members[peer].as_ref());
+                let is_same_life = |it: &&Reported| round.has_member(*peer, it.life);
                 let is_later = |it: &&Reported| it.asked >= (round.number, count);
                 self.standing_report(*peer)
                     .filter(is_same_life)

@@ -99,7 +99,8 @@ fn lodges(safety: &mut Safety, peer: ValidatorId, stage: LifeStage) {
         your_claim: None,
         your_end: None,
     };
-    safety.take_survey(Instant::ZERO, peer, &safety.lodging(), &survey);
+    let shown = lantern_protocol::Lineup::ZERO;
+    safety.take_survey(Instant::ZERO, peer, &safety.lodging(), &survey, &shown);
 }
 
 /// Whether peers at these stages admit one at that `stage`, by both rounds.

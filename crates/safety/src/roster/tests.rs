@@ -131,7 +131,7 @@ fn it_backs_only_a_draft_that_comes_next_and_that_it_can_run() {
         |draft| draft.number = 2,
         |draft| draft.previous = Digest::default(),
         |draft| draft.protocol.0 -= 1,
-        |draft| draft.protocol.0 += 1,
+        |draft| draft.protocol.0 = Protocol::NEWEST.0 + 1,
     ];
     for spoil in spoilers {
         let mut unfit = draft(1);
@@ -143,7 +143,7 @@ fn it_backs_only_a_draft_that_comes_next_and_that_it_can_run() {
 #[test]
 fn it_does_not_open_a_version_that_it_cannot_run_and_stops_voting_once_others_have() {
     let (mut node, mut later) = (Node::voting(), draft(1));
-    later.protocol.0 += 1;
+    later.protocol.0 = Protocol::NEWEST.0 + 1;
     (node.safety).learn_roster(proof(&later, node.turn(), Step::Commit));
     assert_eq!(node.ballots(Some(&draft(2))), []);
     assert_eq!(node.refusal(&[alice(0, 1)]), None);

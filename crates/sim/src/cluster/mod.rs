@@ -165,13 +165,16 @@ impl Cluster {
     /// Starts every validator, and waits until all vote.
     pub fn started(self) -> Self {
         let mut cluster = self;
+        // A founder that lost its first records with its witness would need a new life.
+        let has_joined = |it: &Self, id| {
+            it.is_voting(id)
+                && (!it.founding.has_lineups() || it.validator(id).safety().has_joined_durably())
+        };
         cluster
             .validators()
             .for_each(|validator| cluster.start(validator));
         assert!(
-            cluster.run_until(5_000, |cluster| cluster
-                .validators()
-                .all(|id| cluster.is_voting(id))),
+            cluster.run_until(5_000, |it| it.validators().all(|id| has_joined(it, id))),
             "all join"
         );
         cluster

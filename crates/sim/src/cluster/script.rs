@@ -41,6 +41,18 @@ impl Cluster {
         Lineup::new(0, lives)
     }
 
+    /// The same, as an attacker would make it for `voters`: it names the life of each process that the client reaches, however old.
+    pub fn lineup_for(&self, voters: &[ValidatorId]) -> Lineup {
+        let highest = self.lineup();
+        let life = |seat| {
+            let process = self.reached(self.client(), seat);
+            let is_asked = voters.contains(&seat) && self.is_running(process);
+            let own = is_asked.then(|| self.validator(process).safety().life());
+            own.flatten().unwrap_or(highest.life(seat))
+        };
+        Lineup::new(highest.committee(), self.validators().map(life))
+    }
+
     /// A batch of `transfers`, issued now.
     pub fn batch(&self, transfers: &[SignedTransfer]) -> SignedBatch {
         self.batch_under(self.lineup(), transfers)

@@ -71,6 +71,12 @@ impl Cluster {
         self.inbox.pop_front()
     }
 
+    /// The process that `caller` reaches when it dials `validator`.
+    pub(super) fn reached(&self, caller: Party, validator: ValidatorId) -> Party {
+        let diverted = self.wires.diverted.get(&(caller, validator));
+        diverted.copied().unwrap_or(validator)
+    }
+
     /// Sends a request under an id that the caller chose.
     pub fn send(
         &mut self,
@@ -112,12 +118,7 @@ impl Cluster {
             version: lantern_protocol::wire::VERSIONS.reads,
         };
         for validator in to {
-            let to = self
-                .wires
-                .diverted
-                .get(&(from, validator))
-                .copied()
-                .unwrap_or(validator);
+            let to = self.reached(from, validator);
             for at in self.arrivals(from, to).into_iter().flatten() {
                 self.schedule(at, to, action(caller));
             }

@@ -36,8 +36,9 @@ impl Lie for Fickle {
 
     fn tick(&mut self, mouth: &mut Mouth) {
         if mouth.now.steady >= self.until {
-            let (_, others) = Kind::ALL.split_last().expect("this kind is the last");
-            self.lie = mouth.dice.pick(others).lie();
+            let mut others = Kind::ALL.to_vec();
+            others.retain(|kind| *kind != Kind::Fickle && !kind.claims_lives());
+            self.lie = mouth.dice.pick(&others).lie();
             self.until = mouth.now.steady + mouth.dice.within(1_000..=4_000);
         }
         self.lie.tick(mouth);

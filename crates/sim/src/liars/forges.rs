@@ -87,6 +87,9 @@ impl Lie for Forges {
                     .held
                     .extend(self.theft(mouth).map(ReportedLock::from));
             }
+            Reply::LifeReport(report) if report.page.held.is_empty() => {
+                (report.page.held).extend(self.theft(mouth).map(ReportedLock::from));
+            }
             _ => {}
         }
         mouth.reply(to, reply);

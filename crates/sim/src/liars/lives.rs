@@ -1,5 +1,5 @@
-//! Lies about lives, on a network that has lineups. It claims all the time, differently to each peer, and passes on every claim that it
-//! has overheard. It tells a new life what suits a double spender: that it votes, and has no floors and no locks.
+//! Lies about lives, on a network that has lineups. It passes on every claim that it has overheard, and may claim all the
+//! time itself, differently to each peer. It tells a new life what suits a double spender: that it votes, and has no floors and no locks.
 
 use super::{Mouth, To};
 use lantern_protocol::{
@@ -13,6 +13,7 @@ const CLAIM_EVERY: Millis = 300;
 
 #[derive(Default)]
 pub struct LiesAboutLives {
+    pub claims: bool,
     /// The highest claim that it has been asked to lodge for each seat.
     pocketed: BTreeMap<ValidatorId, Signed<Life>>,
     claim_at: Millis,
@@ -35,7 +36,7 @@ impl LiesAboutLives {
                 }
                 Reply::Survey(Box::new(Survey {
                     stage: LifeStage::Voting,
-                    claim: mouth.dice.percent(50).then(|| claim(mouth)),
+                    claim: (self.claims && mouth.dice.percent(50)).then(|| claim(mouth)),
                     position: Position::default(),
                     is_lodged: true,
                     your_claim: None,
@@ -78,7 +79,7 @@ impl LiesAboutLives {
 
     fn with_own(&self, mouth: &mut Mouth) -> Claims {
         let mut claims = self.pocketed.clone();
-        claims.insert(mouth.identity.me, claim(mouth));
+        claims.extend(self.claims.then(|| (mouth.identity.me, claim(mouth))));
         Claims(claims.into_values().collect())
     }
 }

@@ -71,13 +71,20 @@ pub enum Kind {
     LiesAsSource,
     /// Forges entries, checkpoints, locks and barriers that would do harm if believed.
     Forges,
-    /// Is each of the others in turn.
+    /// Lies in recoveries, and claims a new life all the time, differently to each peer.
+    ClaimsLives,
+    /// Is each of the others in turn, but claims no life.
     Fickle,
     /// Does all that it can, in league with its fellows, to slow the network.
     Worst,
 }
 
 impl Kind {
+    /// Whether it claims without pause under lineups. That ends the life of the honest validator inside it.
+    pub fn claims_lives(self) -> bool {
+        matches!(self, Self::ClaimsLives | Self::Worst)
+    }
+
     /// Every kind that can be asked for by name.
     pub const NAMED: &[Self] = Self::VARIANTS;
 
@@ -128,6 +135,7 @@ impl Kind {
             Self::SpoilsCheckpoints => Box::<spoils_checkpoints::SpoilsCheckpoints>::default(),
             Self::LiesAsSource => Box::new(source::LiesAsSource),
             Self::Forges => Box::<forges::Forges>::default(),
+            Self::ClaimsLives => Box::new(recovery::LiesInRecovery::claiming()),
             Self::Fickle => Box::<fickle::Fickle>::default(),
             Self::Worst => {
                 unreachable!("it is a machine of its own, and no other liar imitates it")

@@ -21,6 +21,8 @@ impl Lie for Stalls {
                 | Request::Follow { .. }
                 | Request::Fetch(_)
                 | Request::Report { .. }
+                | Request::Lodge(_)
+                | Request::LifeReport(..)
                 | Request::Blob(_)
         ) {
             mouth.said.push_back(Effect::Request(audience, ask));

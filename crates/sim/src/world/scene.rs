@@ -38,13 +38,12 @@ pub struct Scene {
 impl Scene {
     pub fn new(plan: Plan, options: Options) -> Self {
         let mut dice = plan.dice.clone();
-        let mut founding = Founding::new(plan.validators, &plan.balances, plan.parameters.clone());
-        if options.rosters {
-            founding = founding.without_thaws();
-        }
-        if options.lineups {
-            founding = founding.with_lineups();
-        }
+        let found = || Founding::new(plan.validators, &plan.balances, plan.parameters.clone());
+        let founding = match (options.fences, options.rosters) {
+            (true, true) => found().without_thaws(),
+            (true, false) => crate::under_fences(found),
+            (false, _) => found(),
+        };
         let setup = Setup {
             genesis: encode(founding.network.genesis()),
             liars: plan.faulty.keys().copied().collect(),

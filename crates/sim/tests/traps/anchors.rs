@@ -29,7 +29,8 @@ pub(super) fn reboot(cluster: &mut Cluster, validator: Party) {
 
 /// Whether `voter` covers a payment of all of Alice's money to `payee`, in a new batch.
 pub(super) fn votes_for(cluster: &mut Cluster, voter: ValidatorId, payee: usize) -> bool {
-    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, payee, 100)]);
+    let payment = cluster.founding.transfer(ALICE, 0, payee, 100);
+    let batch = cluster.batch_under(cluster.lineup_for(&[voter]), &[payment]);
     let reply = cluster.ask(voter, Request::Vote(batch));
     matches!(reply, Some(Reply::Vote { vote, .. }) if vote.shortfalls.is_empty())
 }
@@ -51,13 +52,13 @@ pub(super) fn refuses_the_rival(cluster: &mut Cluster, span: u64) {
     }
 }
 
-pub(super) fn read_of_the_shop(cluster: &Cluster) -> Request {
+pub(super) fn read_of_the_shop(cluster: &Cluster, reader: ValidatorId) -> Request {
     let query = Query {
         nonce: Nonce([1; 16]),
         account: cluster.founding.address(SHOP),
     };
-    let queries = vec![query];
-    Request::Read(Read::new(queries))
+    let (queries, lineup) = (vec![query], cluster.lineup_for(&[reader]));
+    Request::Read(Read { queries, lineup })
 }
 
 pub(super) fn bob_pays(cluster: &mut Cluster, voters: &[ValidatorId]) {
@@ -74,6 +75,7 @@ fn standby(cluster: &mut Cluster) -> Party {
     standby
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn an_anchored_reboot_beside_a_dark_validator_votes_within_a_second() {
     let mut cluster = anchored();
@@ -83,6 +85,7 @@ fn an_anchored_reboot_beside_a_dark_validator_votes_within_a_second() {
     bob_pays(&mut cluster, HONEST);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_power_cut_at_any_step_of_a_round_begins_no_recovery() {
     let mut cluster = anchored();
@@ -103,6 +106,7 @@ fn a_power_cut_at_any_step_of_a_round_begins_no_recovery() {
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn an_anchored_reboot_after_pruning_is_an_ordinary_restart() {
     let mut cluster = anchored();
@@ -112,6 +116,7 @@ fn an_anchored_reboot_after_pruning_is_an_ordinary_restart() {
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn an_anchor_finds_an_old_disk_whose_witness_went_back_with_it() {
     let mut cluster = anchored();
@@ -128,6 +133,7 @@ fn an_anchor_finds_an_old_disk_whose_witness_went_back_with_it() {
     settles(&mut cluster, HONEST, SHOP, 100);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn an_anchor_finds_a_disk_that_lacks_just_one_record() {
     let mut cluster = anchored();
@@ -142,6 +148,7 @@ fn an_anchor_finds_a_disk_that_lacks_just_one_record() {
     assert!(cluster.run_until(20_000, |it| it.count(0, Event::Recovering) == 1));
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn an_anchor_finds_a_disk_that_is_as_long_and_has_another_lock() {
     let mut cluster = anchored();
@@ -167,6 +174,7 @@ fn an_anchor_finds_a_disk_that_is_as_long_and_has_another_lock() {
     assert_eq!(cluster.count(0, Event::Recovering), 1);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_resumed_snapshot_of_memory_gives_no_vote_and_then_recovers() {
     let mut cluster = anchored();
@@ -184,6 +192,7 @@ fn a_resumed_snapshot_of_memory_gives_no_vote_and_then_recovers() {
 }
 
 /// The standby never learns of the lock, and a vote for it needs no new record.
+#[apply(in_both_versions)]
 #[test]
 fn a_displaced_process_gives_no_vote_for_what_it_had_locked() {
     let mut cluster = anchored();
@@ -202,6 +211,7 @@ fn a_displaced_process_gives_no_vote_for_what_it_had_locked() {
     assert!(!votes_for(&mut cluster, 0, SHOP), "a second vote");
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_displaced_process_signs_no_read_barrier() {
     let mut cluster = anchored();
@@ -212,12 +222,13 @@ fn a_displaced_process_signs_no_read_barrier() {
     cluster.set_anchor_down(0, true);
 
     cluster.run(wakes_at - cluster.now() + 100);
-    let read = read_of_the_shop(&cluster);
+    let [own, peers] = [0, 1].map(|reader| read_of_the_shop(&cluster, reader));
     assert!(cluster.is_voting(0), "it has noticed nothing");
-    assert!(cluster.ask(0, read.clone()).is_none());
-    assert!(matches!(cluster.ask(1, read), Some(Reply::ReadBarrier(_))));
+    assert!(cluster.ask(0, own).is_none());
+    assert!(matches!(cluster.ask(1, peers), Some(Reply::ReadBarrier(_))));
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_second_process_with_a_live_validators_key_gives_way() {
     let mut cluster = anchored();
@@ -232,6 +243,7 @@ fn a_second_process_with_a_live_validators_key_gives_way() {
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_displaced_process_that_is_restarted_does_not_take_the_row_back() {
     let mut cluster = anchored();
@@ -242,6 +254,7 @@ fn a_displaced_process_that_is_restarted_does_not_take_the_row_back() {
     assert_eq!(cluster.count(standby, Event::Recovering), 1);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn no_vote_leaves_while_the_anchor_is_down_and_votes_resume_with_it() {
     let mut cluster = anchored();
@@ -254,6 +267,7 @@ fn no_vote_leaves_while_the_anchor_is_down_and_votes_resume_with_it() {
     assert_eq!(cluster.count(0, Event::Joined), 1);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn an_emptied_anchor_does_not_vouch_for_an_old_disk_even_after_a_crash() {
     let mut cluster = anchored();
@@ -271,10 +285,12 @@ fn an_emptied_anchor_does_not_vouch_for_an_old_disk_even_after_a_crash() {
     cluster.heal();
     joins(&mut cluster, 0);
     settles(&mut cluster, HONEST, SHOP, 100);
+    assert!(cluster.run_until(100, |it| it.validator(0).safety().has_joined_durably()));
     reboot(&mut cluster, 0);
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_network_outlives_all_its_anchors_being_emptied_or_restored() {
     let mut cluster = anchored();
@@ -289,6 +305,7 @@ fn a_network_outlives_all_its_anchors_being_emptied_or_restored() {
     assert_eq!(cluster.count(0, Event::Recovering), 0);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn the_witness_overrules_an_anchor_that_went_back_with_the_disk() {
     let mut cluster = anchored();
@@ -302,6 +319,7 @@ fn the_witness_overrules_an_anchor_that_went_back_with_the_disk() {
     assert_eq!(cluster.count(0, Event::Recovering), 1);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_key_that_has_left_its_anchor_does_not_start_on_it() {
     let mut cluster = anchored();
@@ -310,6 +328,7 @@ fn a_key_that_has_left_its_anchor_does_not_start_on_it() {
     assert_eq!(cluster.anchor_row(0), Row::Left);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn an_operators_word_ends_the_doubt_of_an_emptied_anchor_for_good() {
     let mut cluster = anchored();
@@ -326,12 +345,13 @@ fn an_operators_word_ends_the_doubt_of_an_emptied_anchor_for_good() {
 }
 
 /// A copy that lacks a lock can take it, and so the holder's very log, before its round ends.
+#[apply(in_both_versions)]
 #[test]
 fn a_read_waits_for_a_lock_that_is_taken_before_its_round_ends() {
     let mut cluster = anchored();
     scatter(&mut cluster);
     cluster.set_anchor_down(0, true);
-    let read = cluster.tell(cluster.client(), [0], read_of_the_shop(&cluster));
+    let read = cluster.tell(cluster.client(), [0], read_of_the_shop(&cluster, 0));
     cluster.run(100);
     let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
     cluster.tell(cluster.client(), [0], Request::Vote(batch.clone()));
@@ -346,6 +366,7 @@ fn a_read_waits_for_a_lock_that_is_taken_before_its_round_ends() {
     assert!(matches!(barrier, Some((_, Reply::ReadBarrier(_)))));
 }
 
+#[apply(in_version_1)]
 #[test]
 fn the_fence_of_a_claim_is_a_whole_quarantine_after_it() {
     let mut cluster = anchored();
@@ -382,18 +403,21 @@ fn wakes_after_a_takeover(is_row_restored: bool) -> bool {
     votes_for(&mut cluster, 0, RIVAL)
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_process_that_wakes_after_its_standby_has_died_gives_no_vote() {
     assert!(!wakes_after_a_takeover(false));
 }
 
 /// Bug Z302. No disk goes back, and only the row does.
+#[apply(in_both_versions)]
 #[test]
 fn a_restored_row_does_not_let_a_displaced_process_vote_again() {
     assert!(!wakes_after_a_takeover(true), "a second vote");
 }
 
 /// None of these logs anything.
+#[apply(in_both_versions)]
 #[test]
 fn every_kind_of_read_waits_for_the_anchor() {
     let mut cluster = anchored();
@@ -405,7 +429,7 @@ fn every_kind_of_read_waits_for_the_anchor() {
     }];
     let (roots, slots) = (vec![Default::default()], Vec::new());
     for request in [
-        read_of_the_shop(&cluster),
+        read_of_the_shop(&cluster, 0),
         Request::LaneRead(Read::new(queries)),
         Request::Undecided(Query { nonce, account }, None, Lineup::ZERO),
         Request::Credits(CreditsQuery { roots, slots }),
@@ -420,6 +444,7 @@ fn every_kind_of_read_waits_for_the_anchor() {
     }
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_recovery_gets_no_report_from_a_peer_whose_anchor_is_down() {
     let mut cluster = anchored();
@@ -432,6 +457,7 @@ fn a_recovery_gets_no_report_from_a_peer_whose_anchor_is_down() {
 }
 
 /// Bug Z462.
+#[apply(in_both_versions)]
 #[test]
 fn a_row_that_is_restored_again_and_again_is_not_taken_for_a_twins() {
     restore_again_and_again(|_| {});

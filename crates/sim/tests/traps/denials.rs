@@ -2,7 +2,7 @@
 
 use super::{
     anchors::{anchored, bob_pays, pocket_alices, reboot, refuses_the_rival, votes_for},
-    takeovers::{Sleeper, after_a_takeover, hide_successors, unseen_standby},
+    takeovers::{Sleeper, after_a_takeover, has_given_up, hide_successors, unseen_standby},
     *,
 };
 use lantern_protocol::{Signed, wire::Request};
@@ -16,6 +16,7 @@ fn seven(anchored: &[ValidatorId]) -> (Cluster, [MemoryDisk; 2]) {
     let mut cluster = Cluster::new(Founding::new(7, &[100, 100, 0, 0], Parameters::default()));
     anchored.iter().for_each(|&id| cluster.anchor(id));
     cluster.run(10_000);
+    anchored.iter().for_each(|&id| joins(&mut cluster, id));
     let disks = LIARS.map(|id| cluster.disk(id).clone());
     (cluster, disks)
 }
@@ -37,6 +38,7 @@ fn takeover(cluster: &mut Cluster, disks: [MemoryDisk; 2]) -> (Sleeper, Party) {
 }
 
 /// Bug A15, in its three forms.
+#[apply(in_both_versions)]
 #[test]
 fn a_doubter_that_has_forgotten_a_successor_is_not_believed() {
     for (anchored, restarts) in [(&[0][..], false), (&[0], true), (&[0, 1, 3, 4], false)] {
@@ -55,12 +57,13 @@ fn a_doubter_that_has_forgotten_a_successor_is_not_believed() {
         refuses_the_rival(&mut cluster, 20_000);
 
         cluster.heal();
-        assert!(cluster.run_until(60_000, |it| it.count(0, Event::Recovering) > 0));
+        assert!(cluster.run_until(60_000, has_given_up));
         (0..7).for_each(|id| joins(&mut cluster, id));
     }
 }
 
 /// Bug Z1100. Validator 3's own standby reported to ours, and its row is restored too. No honest disk goes back.
+#[apply(in_both_versions)]
 #[test]
 fn a_peer_that_was_itself_replaced_is_not_believed() {
     for restarts in [false, true] {
@@ -88,6 +91,7 @@ fn a_peer_that_was_itself_replaced_is_not_believed() {
 }
 
 /// Bug U4. The row is emptied after a takeover, and the operator is right that the disk never went back.
+#[apply(in_both_versions)]
 #[test]
 fn no_word_about_the_disk_brings_back_a_replaced_process() {
     for is_a_setting in [false, true] {
@@ -107,6 +111,7 @@ fn no_word_about_the_disk_brings_back_a_replaced_process() {
 }
 
 /// It sleeps just after its peers' denials, and so takes its fence after the standby's.
+#[apply(in_version_1)]
 #[test]
 fn a_later_fence_of_its_own_hides_no_successor_from_a_doubter() {
     let mut cluster = anchored();
@@ -137,6 +142,7 @@ fn a_later_fence_of_its_own_hides_no_successor_from_a_doubter() {
     joins(&mut cluster, 0);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn words_about_their_disks_end_two_doubts_that_have_told_peers_of_their_fences() {
     let (mut cluster, _) = seven(&[0, 1]);
@@ -150,6 +156,7 @@ fn words_about_their_disks_end_two_doubts_that_have_told_peers_of_their_fences()
     bob_pays(&mut cluster, &[0, 1, 2, 3, 4]);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_reboot_of_all_ends_by_itself_whoever_has_an_anchor() {
     for count in 1..7 {
@@ -161,6 +168,7 @@ fn a_reboot_of_all_ends_by_itself_whoever_has_an_anchor() {
     }
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn roll_calls_and_an_anchored_reboot_beside_a_dark_validator_do_not_wait_for_each_other() {
     let mut cluster = anchored();
@@ -174,6 +182,7 @@ fn roll_calls_and_an_anchored_reboot_beside_a_dark_validator_do_not_wait_for_eac
 }
 
 /// The standby's operator leaves the anchor, and the database then goes back to before the takeover.
+#[apply(in_version_1)]
 #[test]
 fn a_farewell_hides_no_successor() {
     wake_after_a_farewell(seven(&[0]));
@@ -181,6 +190,7 @@ fn a_farewell_hides_no_successor() {
 
 /// The farewell then seems older than the enrolment, and so does not bar the sleeper. Nor does it pass for a
 /// later fence, since the sleeper has had one of its own.
+#[apply(in_version_1)]
 #[test]
 fn nor_does_it_if_the_key_was_enrolled_on_a_fast_clock() {
     let (mut cluster, _) = seven(&[]);

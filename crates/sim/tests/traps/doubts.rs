@@ -43,6 +43,7 @@ fn bob_pays(cluster: &mut Cluster, voters: Range<ValidatorId>) {
 }
 
 /// Bug V1b.
+#[apply(in_both_versions)]
 #[test]
 fn a_reboot_of_thirteen_waits_for_the_last_one() {
     let mut cluster = of_size(13);
@@ -54,6 +55,7 @@ fn a_reboot_of_thirteen_waits_for_the_last_one() {
     bob_pays(&mut cluster, 1..13);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn an_anchored_reboot_of_all_needs_nobody_beside_f_dark() {
     for dark in [1, 4] {
@@ -67,6 +69,7 @@ fn an_anchored_reboot_of_all_needs_nobody_beside_f_dark() {
 }
 
 /// Bug V1b. Of thirteen, four lie. Validator 4 alone still has the lock, and is cut off.
+#[apply(in_both_versions)]
 #[test]
 fn f_old_disks_wait_for_the_one_voter_that_remembers() {
     let (mut cluster, liars) = (of_size(13), [9, 10, 11, 12]);
@@ -89,6 +92,7 @@ fn f_old_disks_wait_for_the_one_voter_that_remembers() {
 }
 
 /// Operators must vouch until `r` validators vote. The rest then need nobody.
+#[apply(in_both_versions)]
 #[test]
 fn a_mass_reboot_beside_more_dark_waits_until_operators_vouch() {
     for (size, dark, rebooted, vouched) in [(7, 1, 6, 5), (7, 1, 2, 1), (13, 2, 3, 1)] {
@@ -104,6 +108,7 @@ fn a_mass_reboot_beside_more_dark_waits_until_operators_vouch() {
     }
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_mass_reboot_that_waits_ends_by_itself_once_the_dark_one_returns() {
     let mut cluster = of_size(7);
@@ -116,6 +121,7 @@ fn a_mass_reboot_that_waits_ends_by_itself_once_the_dark_one_returns() {
 }
 
 /// A peer says that it doubts, and then never reports, as a liar might. No pause or step of a clock makes the others do without it.
+#[apply(in_version_1)]
 #[test]
 fn a_doubter_that_gives_no_report_holds_up_a_reboot_of_seven_whatever_their_clocks_do() {
     for (pause, step) in [(0, 0), (20_000, 0), (0, -10_000), (0, DAY)] {
@@ -137,6 +143,7 @@ fn a_doubter_that_gives_no_report_holds_up_a_reboot_of_seven_whatever_their_cloc
 }
 
 /// Validator 1's word is not enough while it doubts, with validator 0 dark.
+#[apply(in_both_versions)]
 #[test]
 fn a_doubter_that_has_reported_is_asked_again_once_it_votes() {
     let mut cluster = of_size(7);
@@ -147,6 +154,7 @@ fn a_doubter_that_has_reported_is_asked_again_once_it_votes() {
     joins(&mut cluster, 2);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn one_lost_disk_does_not_hold_up_a_reboot_of_all() {
     let mut cluster = of_size(7);
@@ -157,6 +165,7 @@ fn one_lost_disk_does_not_hold_up_a_reboot_of_all() {
 }
 
 /// Every machine reboots, and two on old disks. Validator 2 has the lock, and is paused from just before anybody asks for it.
+#[apply(in_both_versions)]
 #[test]
 fn two_old_disks_wait_for_the_other_voter_however_late_it_reports() {
     for pause in [500, 5_000, 50_000] {
@@ -180,6 +189,7 @@ fn two_old_disks_wait_for_the_other_voter_however_late_it_reports() {
 }
 
 /// Two old disks among seven. Validator 2 is in their reach, and has the lock. It recovers needlessly, on its whole store.
+#[apply(in_version_1)]
 #[test]
 fn a_peer_that_recovers_on_a_whole_store_is_not_passed_over() {
     let mut cluster = of_size(7);
@@ -205,6 +215,7 @@ fn a_peer_that_recovers_on_a_whole_store_is_not_passed_over() {
 }
 
 /// Among four, both honest voters of a payment forget it. One knows that, and so must not take the other's word.
+#[apply(in_both_versions)]
 #[test]
 fn a_recovery_never_counts_a_doubter() {
     let mut cluster = of_size(4);
@@ -219,6 +230,7 @@ fn a_recovery_never_counts_a_doubter() {
 }
 
 /// The clock is a day fast for the first second after a boot. One liar keeps asking for a fence just behind it.
+#[apply(in_version_1)]
 #[test]
 fn a_liar_cannot_fence_a_doubter_into_the_future() {
     let mut cluster = of_size(4);
@@ -236,6 +248,7 @@ fn a_liar_cannot_fence_a_doubter_into_the_future() {
 }
 
 /// Every peer is up and voting. The operator has set `trust_disk`, and later restores a backup.
+#[apply(in_both_versions)]
 #[test]
 fn a_trusted_disk_still_asks_the_voters_that_are_there() {
     let mut cluster = of_size(4);
@@ -257,6 +270,7 @@ fn a_trusted_disk_still_asks_the_voters_that_are_there() {
 }
 
 /// K10 is a limit among `3f + 1` and `3f + 2`.
+#[apply(in_both_versions)]
 #[test]
 fn only_among_3f_plus_3_a_reboot_or_a_lost_disk_beside_f_dark_needs_nobody() {
     for (size, wipes) in [5, 6, 8, 9]
@@ -281,6 +295,7 @@ fn only_among_3f_plus_3_a_reboot_or_a_lost_disk_beside_f_dark_needs_nobody() {
 }
 
 /// With `n > 3f + 1`, `2f + 1` reporters hold just one honest voter, and do not end a recovery. One more does.
+#[apply(in_both_versions)]
 #[test]
 fn reports_from_r_voters_restore_a_vote_and_a_read() {
     for size in [5, 6, 8, 9] {
@@ -311,6 +326,7 @@ fn reports_from_r_voters_restore_a_vote_and_a_read() {
 }
 
 /// Two of four lose their disks. Validator 2 has the lock of a withheld payment, which they get back once their operators speak.
+#[apply(in_version_1)]
 #[test]
 fn more_than_f_lost_disks_wait_until_their_operators_accept_the_loss() {
     lose_two_disks(honest_cluster());
@@ -377,14 +393,14 @@ fn rebooted_on_fast_clocks(span: u64) -> Cluster {
 }
 
 /// Z281.
+#[apply(in_both_versions)]
 #[test]
 fn a_doubt_takes_its_fence_again_once_clocks_that_were_all_fast_are_set() {
     bob_pays(&mut rebooted_on_fast_clocks(5_000), 0..4);
 }
 
-/// What is left of bug Z281.
+/// Bug Z281.
 #[test]
-#[should_panic(expected = "Fenced")]
 fn validators_that_joined_on_clocks_that_were_all_fast_need_no_operator() {
     let mut cluster = rebooted_on_fast_clocks(10_000);
     cluster.run(60_000);
@@ -393,6 +409,7 @@ fn validators_that_joined_on_clocks_that_were_all_fast_need_no_operator() {
 }
 
 /// They have promised each other a fence that is a day ahead, and only a recovery may take that back.
+#[apply(in_version_1)]
 #[test]
 fn validators_that_joined_on_clocks_that_were_all_fast_vote_again_after_recovering_in_turn() {
     let mut cluster = rebooted_on_fast_clocks(10_000);
@@ -409,6 +426,7 @@ fn validators_that_joined_on_clocks_that_were_all_fast_vote_again_after_recoveri
 }
 
 /// Bug Z300. Validator 2 still has its disk, and the lock. It is out of reach for a minute.
+#[apply(in_version_1)]
 #[test]
 fn trust_disk_does_not_vouch_for_a_disk_whose_loss_was_accepted() {
     let mut cluster = of_size(4);
@@ -433,6 +451,7 @@ fn trust_disk_does_not_vouch_for_a_disk_whose_loss_was_accepted() {
 }
 
 /// Nobody is missing, but those in doubt have only `2f` peers that can report.
+#[apply(in_both_versions)]
 #[test]
 fn a_reboot_of_all_beside_f_lost_disks_waits_until_operators_vouch() {
     for (size, lost) in [(4, 1), (7, 2)] {
@@ -447,6 +466,7 @@ fn a_reboot_of_all_beside_f_lost_disks_waits_until_operators_vouch() {
 }
 
 /// The backup was taken just after the operator's word, and the vote came later.
+#[apply(in_version_1)]
 #[test]
 fn an_old_disk_that_holds_an_accepted_loss_still_asks_its_peers() {
     let mut cluster = of_size(4);
@@ -515,18 +535,21 @@ fn forget_in_turn(hears_of_the_loss: bool) -> bool {
     spends_again(&mut cluster, &[0, 3, 4], &[5, 6])
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_doubter_waits_for_a_peer_that_is_cut_off_after_recovering() {
     assert!(!forget_in_turn(false));
 }
 
 /// Bug Z301.
+#[apply(in_both_versions)]
 #[test]
 fn a_doubter_does_not_excuse_a_peer_for_a_loss_that_it_has_since_recovered_from() {
     assert!(!forget_in_turn(true), "money was spent twice");
 }
 
 /// Validator 1 then gets the lock back from validator 2, which loses its disk again, and gives the same excuse as at first.
+#[apply(in_both_versions)]
 #[test]
 fn a_second_loss_does_not_confirm_the_excuse_for_the_first() {
     let mut cluster = forgotten_in_turn(true);
@@ -562,6 +585,7 @@ fn lodges_its_tenure(cluster: &mut Cluster, backup: MemoryDisk, peers: &[Validat
 }
 
 /// U55. Validator 1 reaches too few peers to sign a new tenure.
+#[apply(in_version_1)]
 #[test]
 fn an_excuse_is_no_report_though_the_tenure_is_lodged() {
     let mut cluster = of_size(4);
@@ -599,6 +623,7 @@ fn doubts_despite_a_stale_report() -> (Cluster, Entry) {
 }
 
 /// Only the doubter is shown the rival, so the locks are not split.
+#[apply(in_version_1)]
 #[test]
 fn after_a_stale_report_the_hidden_payment_settles_unaided() {
     let (mut cluster, _) = doubts_despite_a_stale_report();
@@ -609,6 +634,7 @@ fn after_a_stale_report_the_hidden_payment_settles_unaided() {
     settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
     let (mut cluster, withheld) = doubts_despite_a_stale_report();
@@ -664,6 +690,7 @@ impl Machine for HidesSpell {
 }
 
 /// Validator 0 names a new spell each time, or none, as an older build does. It lacks two peers, so its own doubt lasts.
+#[apply(in_version_1)]
 #[test]
 fn a_peer_with_no_steady_spell_is_missing_until_it_has_one() {
     let answers: [fn(u64) -> Reply; 2] = [
@@ -684,6 +711,7 @@ fn a_peer_with_no_steady_spell_is_missing_until_it_has_one() {
 }
 
 /// U55. Both honest voters have forgotten, and everyone answers. So the count of tenures does not hold the recovery back.
+#[apply(in_both_versions)]
 #[test]
 fn a_recovery_takes_no_report_from_an_old_disk_though_nobody_is_missing() {
     let mut cluster = of_size(4);

@@ -23,6 +23,7 @@ fn floor(cluster: &Cluster, at: ValidatorId, seat: ValidatorId) -> u64 {
     cluster.validator(at).safety().floor(seat).number()
 }
 
+#[apply(in_version_1)]
 #[test]
 fn before_version_2_no_claim_is_taken_and_no_lineup_is_signed_under() {
     let mut cluster = cluster();

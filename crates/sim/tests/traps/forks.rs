@@ -26,6 +26,7 @@ fn old_stores_return(returning: &[ValidatorId]) -> Cluster {
     cluster
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_store_from_before_an_accepted_loss_reverses_no_later_payment() {
     let mut cluster = old_stores_return(&[3]);
@@ -44,6 +45,7 @@ fn a_store_from_before_an_accepted_loss_reverses_no_later_payment() {
     assert_eq!(cluster.account(3, SHOP).balance, 100);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn nor_do_more_than_f_such_stores() {
     let cluster = old_stores_return(&[2, 3]);
@@ -54,6 +56,7 @@ fn nor_do_more_than_f_such_stores() {
 }
 
 /// This much of Z2141 is open.
+#[apply(in_version_1)]
 #[test]
 #[should_panic(expected = "it answers from the history that was given up")]
 fn a_store_from_before_an_accepted_loss_catches_up_before_it_answers() {

@@ -3,10 +3,12 @@
 use super::{review::answer_as_liar, *};
 use lantern_protocol::{
     Entry, MAX_RUN, Nonce, Position, Query, Shortfall,
-    wire::{ASK_TENURES, Reply, Report, ReportedLock, Request, RequestError, VoteRefusal},
+    wire::{
+        Claims, LifeReport, LifeStage, Reply, Report, ReportedLock, Request, Survey, VoteRefusal,
+    },
 };
 use lantern_validator_rules::Disk;
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
 const RESERVE: u64 = 1;
 
@@ -55,14 +57,13 @@ pub fn decoys(cluster: &Cluster, sequences: Range<u64>) -> Vec<ReportedLock> {
         .collect()
 }
 
-/// Has `victim` lose its disk and begin to recover, with the liar's `held` as the first report that it hears.
+/// Has `victim` lose its disk and begin to recover, with the liar's `held` as the first report that it hears. Honest ones take a grace.
 fn wipe_and_lie(cluster: &mut Cluster, victim: ValidatorId, held: &[ReportedLock]) {
     cluster.wipe(victim);
-    cluster.isolate(victim);
+    cluster.heal();
     cluster.start(victim);
     cluster.run(6_000);
     lie(cluster, victim, held);
-    cluster.heal();
 }
 
 fn lie(cluster: &mut Cluster, victim: ValidatorId, held: &[ReportedLock]) {
@@ -72,13 +73,34 @@ fn lie(cluster: &mut Cluster, victim: ValidatorId, held: &[ReportedLock]) {
         more: false,
         yours: None,
     };
-    // It passes for an older build, which knows of no tenures.
-    answer_as_liar(cluster, victim, |request| {
-        (request == Request::Blob(ASK_TENURES)).then_some(Reply::Rejected(RequestError::NotKept))
-    });
-    answer_as_liar(cluster, victim, |request| {
-        matches!(request, Request::Report { .. }).then(|| Reply::Report(report.clone().into()))
-    });
+    let (stage, life) = (LifeStage::Voting, cluster.lineup().life(LIAR));
+    let survey = Survey {
+        stage,
+        claim: None,
+        position: report.position,
+        is_lodged: true,
+        your_claim: None,
+        your_end: None,
+    };
+    let report = LifeReport {
+        life,
+        stage,
+        floors: Claims::default(),
+        turn: 0,
+        roster: None,
+        page: report,
+    };
+    let has_reported = Cell::new(false);
+    while !has_reported.get() {
+        answer_as_liar(cluster, victim, |request| match request {
+            Request::Lodge(_) => Some(Reply::Survey(survey.clone().into())),
+            Request::LifeReport(..) => {
+                has_reported.set(true);
+                Some(Reply::LifeReport(report.clone().into()))
+            }
+            _ => None,
+        });
+    }
     cluster.run(100);
 }
 
@@ -342,7 +364,7 @@ fn a_read_says_so_if_its_only_witness_to_a_payment_has_forgotten_it() {
         account: cluster.founding.address(SHOP),
     };
     let is_incomplete = |cluster: &mut Cluster| match cluster
-        .ask(0, Request::Undecided(query, None, Lineup::ZERO))
+        .ask(0, Request::Undecided(query, None, cluster.lineup()))
     {
         Some(Reply::Undecided(page)) => page.statement.unlisted > 0,
         other => panic!("{other:?}"),
@@ -368,7 +390,7 @@ fn unlisted(cluster: &mut Cluster) -> u64 {
         nonce: Nonce::default(),
         account: cluster.founding.address(BOB),
     };
-    match cluster.ask(0, Request::Undecided(query, None, Lineup::ZERO)) {
+    match cluster.ask(0, Request::Undecided(query, None, cluster.lineup())) {
         Some(Reply::Undecided(page)) => page.statement.unlisted,
         other => panic!("{other:?}"),
     }

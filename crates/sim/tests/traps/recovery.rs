@@ -6,6 +6,7 @@ use lantern_protocol::{
     wire::{Reply, Request, RequestError, VoteRefusal},
 };
 
+#[apply(in_both_versions)]
 #[test]
 fn a_forgotten_vote_can_never_join_a_certificate() {
     let mut cluster = honest_cluster();
@@ -24,6 +25,7 @@ fn a_forgotten_vote_can_never_join_a_certificate() {
     cluster.pay(cluster.founding.transfer(ALICE, 0, RIVAL, 100), ALL);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_forgotten_vote_that_is_in_a_certificate_still_binds() {
     let mut cluster = honest_cluster();
@@ -49,6 +51,7 @@ fn a_forgotten_vote_that_is_in_a_certificate_still_binds() {
     settles(&mut cluster, ALL, SHOP, 100);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn recovery_needs_a_quorum_of_others_and_resumes_after_a_crash() {
     let mut cluster = honest_cluster();
@@ -73,6 +76,7 @@ fn recovery_needs_a_quorum_of_others_and_resumes_after_a_crash() {
     joins(&mut cluster, 0);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_liars_fence_stops_no_live_batch() {
     let mut cluster = cluster();
@@ -97,6 +101,7 @@ fn a_liars_fence_stops_no_live_batch() {
     assert_eq!(cluster.vote(0, &batch).unwrap().0.shortfalls[..], []);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_batch_from_the_future_gets_no_vote_that_could_outlive_a_fence() {
     let mut cluster = cluster();
@@ -105,6 +110,7 @@ fn a_batch_from_the_future_gets_no_vote_that_could_outlive_a_fence() {
     assert_eq!(cluster.vote(0, &batch), Err(RequestError::Early));
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn an_ordinary_restart_rejoins_with_f_dark_and_keeps_its_own_vote() {
     let mut cluster = cluster();
@@ -124,6 +130,7 @@ fn an_ordinary_restart_rejoins_with_f_dark_and_keeps_its_own_vote() {
     );
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_second_crash_does_not_hide_an_old_disk() {
     let mut cluster = honest_cluster();
@@ -145,6 +152,7 @@ fn a_second_crash_does_not_hide_an_old_disk() {
     assert_eq!(cluster.count(0, Event::OldDisk), 1);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_backup_from_the_middle_of_a_recovery_does_not_resume_with_its_old_fence() {
     let mut cluster = honest_cluster();
@@ -168,6 +176,7 @@ fn a_backup_from_the_middle_of_a_recovery_does_not_resume_with_its_old_fence() {
     assert_eq!(cluster.count(0, Event::OldDisk), 1);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn proof_of_an_old_disk_counts_even_if_it_comes_after_joining() {
     let mut cluster = honest_cluster();
@@ -194,6 +203,7 @@ fn proof_of_an_old_disk_counts_even_if_it_comes_after_joining() {
 }
 
 /// Bug Z668. A validator gives its share of a short receipt on the answer `Settled`. Two of one date, and the liar's, are a quorum.
+#[apply(in_version_1)]
 #[test]
 fn a_short_receipt_settles_though_its_signers_lose_their_disks_in_turn() {
     use lantern_protocol::wire::Delivery;

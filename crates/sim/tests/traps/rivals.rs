@@ -31,6 +31,7 @@ fn empty_twin(cluster: &mut Cluster) -> Party {
 }
 
 /// Bug U2.
+#[apply(in_version_1)]
 #[test]
 fn a_process_with_no_anchor_gives_way_to_a_twin_until_it_is_restarted() {
     let mut cluster = honest_cluster();
@@ -47,17 +48,8 @@ fn a_process_with_no_anchor_gives_way_to_a_twin_until_it_is_restarted() {
     bob_pays(&mut cluster, HONEST);
 }
 
-/// What is left of U2, W30a and W30b. It sees what it would if its peers' links had failed, and a sender reached a quorum.
-#[test]
-#[should_panic(expected = "a second vote")]
-fn so_does_one_that_reaches_no_peer() {
-    let mut cluster = honest_cluster();
-    let twin = empty_twin(&mut cluster);
-    cluster.isolate(0);
-    only_the_twin_votes(&mut cluster, twin);
-}
-
 /// Bug Z1060.
+#[apply(in_version_1)]
 #[test]
 fn an_anchored_process_gives_way_to_a_twin_that_has_left_the_anchor() {
     let mut cluster = anchored();
@@ -67,6 +59,7 @@ fn an_anchored_process_gives_way_to_a_twin_that_has_left_the_anchor() {
 }
 
 /// Bug W30b.
+#[apply(in_version_1)]
 #[test]
 fn a_copy_that_votes_stops_once_its_key_is_enrolled() {
     let mut cluster = honest_cluster();
@@ -81,6 +74,7 @@ fn a_copy_that_votes_stops_once_its_key_is_enrolled() {
 }
 
 /// Bugs V1a and W30b. The key has run elsewhere, where no peer followed it, and this witness still vouches for this disk.
+#[apply(in_version_1)]
 #[test]
 fn a_restart_asks_whether_its_key_has_run_elsewhere() {
     let mut cluster = honest_cluster();
@@ -97,6 +91,7 @@ fn a_restart_asks_whether_its_key_has_run_elsewhere() {
 }
 
 /// Bug Z1443. The key moves to another anchor, twice. A standby has the first key file, and the tombstone is lost.
+#[apply(in_version_1)]
 #[test]
 fn a_key_file_for_an_anchor_that_the_key_has_left_is_barred() {
     let mut cluster = anchored();
@@ -136,6 +131,7 @@ fn the_move_bars(cluster: &mut Cluster, standby: Party) {
 }
 
 /// Bug Z1987.
+#[apply(in_version_1)]
 #[test]
 fn a_key_file_for_an_anchor_that_never_ran_is_barred() {
     for is_first in [true, false] {
@@ -159,6 +155,7 @@ fn a_key_file_for_an_anchor_that_never_ran_is_barred() {
 }
 
 /// Bug Z1988.
+#[apply(in_version_1)]
 #[test]
 fn a_key_is_enrolled_again_only_once_enough_peers_hold_its_leaving() {
     let mut cluster = anchored();
@@ -178,6 +175,7 @@ fn a_key_is_enrolled_again_only_once_enough_peers_hold_its_leaving() {
 }
 
 /// Bug Z1991. Peers hear of the copy before the leaving, or after it. Each other key has two tenures, which fills their answers.
+#[apply(in_version_1)]
 #[test]
 fn a_copys_tenure_erases_no_leaving() {
     for is_before in [true, false] {
@@ -212,6 +210,7 @@ fn a_copys_tenure_erases_no_leaving() {
 }
 
 /// Bug Z1717. The second enrolment reaches no peer.
+#[apply(in_version_1)]
 #[test]
 fn the_clock_at_an_enrolment_neither_lifts_a_bar_nor_brings_one() {
     for ahead in [3_600_000, -3_600_000] {
@@ -238,6 +237,7 @@ fn the_clock_at_an_enrolment_neither_lifts_a_bar_nor_brings_one() {
 }
 
 /// Bug Z1720. `619b9194` takes whatever an enrolment has not cleared for a copy.
+#[apply(in_version_1)]
 #[test]
 fn an_enrolment_clears_the_farewell_before_it() {
     let mut cluster = anchored();
@@ -250,6 +250,7 @@ fn an_enrolment_clears_the_farewell_before_it() {
 }
 
 /// Bug Z1671. The recovery after leaving has taken the place of any farewell.
+#[apply(in_version_1)]
 #[test]
 fn so_is_one_with_no_date_once_the_key_has_run_with_no_anchor() {
     let mut cluster = anchored();
@@ -290,6 +291,7 @@ fn anchored_tenure(cluster: &Cluster, attested: u64) -> Signed<Tenure> {
 }
 
 /// Bug Z1670. Just after the first process has asked its peers, one on a second primary tells them of itself.
+#[apply(in_version_1)]
 #[test]
 fn a_restart_or_a_break_just_before_a_twins_tenure_does_not_hide_it() {
     for (is_restart, age) in [(true, 0), (false, 0), (true, 5_000), (false, 5_000)] {
@@ -318,6 +320,7 @@ fn a_restart_or_a_break_just_before_a_twins_tenure_does_not_hide_it() {
 }
 
 /// Bug Z1673.
+#[apply(in_version_1)]
 #[test]
 fn a_recovery_that_began_on_a_fast_clock_hides_no_twin() {
     let mut cluster = honest_cluster();
@@ -337,7 +340,8 @@ fn after_a_stray_start() -> Cluster {
     let stray = empty_twin(&mut cluster);
     cluster.crash(LIAR);
     cluster.start(stray);
-    assert!(cluster.run_until(20_000, |it| it.has_yielded(0)));
+    let has_yielded = cluster.run_until(20_000, |it| it.has_yielded(0));
+    assert_eq!(has_yielded, !cluster.founding.has_lineups());
     cluster.run(10_000);
     [stray, 0].into_iter().for_each(|it| cluster.crash(it));
     cluster.start(0);
@@ -347,7 +351,6 @@ fn after_a_stray_start() -> Cluster {
 
 /// Bug Z1672.
 #[test]
-#[should_panic(expected = "it waits for the dark one")]
 fn a_twin_that_never_voted_stops_no_payment_beside_a_dark_validator() {
     assert!(
         after_a_stray_start().is_voting(0),
@@ -355,6 +358,7 @@ fn a_twin_that_never_voted_stops_no_payment_beside_a_dark_validator() {
     );
 }
 
+#[apply(in_version_1)]
 #[test]
 fn its_operators_word_that_the_twin_never_voted_ends_that_wait() {
     let mut cluster = after_a_stray_start();
@@ -366,6 +370,7 @@ fn its_operators_word_that_the_twin_never_voted_ends_that_wait() {
 }
 
 /// Bug Z1715. The operator's word is true, since the standby waits for the dark one.
+#[apply(in_version_1)]
 #[test]
 fn a_trusted_start_and_a_waiting_standby_do_not_both_go_on_to_vote() {
     let mut cluster = honest_cluster();
@@ -394,6 +399,7 @@ fn beside_a_waiting_standby() -> (Cluster, Party) {
 }
 
 /// Bug Z1715. A standby's fence is still ahead of their clocks, so both count on from that.
+#[apply(in_both_versions)]
 #[test]
 fn two_trusted_copies_do_not_both_go_on_to_vote() {
     for follows_a_standby in [true, false] {
@@ -416,6 +422,7 @@ fn two_trusted_copies_do_not_both_go_on_to_vote() {
 }
 
 /// Bug Z1715. Each boot of the wrong disk reaches another peer.
+#[apply(in_version_1)]
 #[test]
 fn a_trusted_start_passes_every_earlier_process() {
     let (mut cluster, standby) = beside_a_waiting_standby();
@@ -438,6 +445,7 @@ fn a_trusted_start_passes_every_earlier_process() {
 }
 
 /// Bug Z1716.
+#[apply(in_both_versions)]
 #[test]
 fn a_trusted_start_on_a_fast_clock_passes_no_later_twin() {
     for is_cut_off in [false, true] {
@@ -462,6 +470,7 @@ fn a_trusted_start_on_a_fast_clock_passes_no_later_twin() {
 }
 
 /// Bug Z1985. The word is true when it is given.
+#[apply(in_version_1)]
 #[test]
 fn a_word_covers_no_standby_that_begins_after_it() {
     for (has_standby, ahead) in [(true, 0), (false, 0), (true, 3_600_000), (false, 3_600_000)] {
@@ -484,6 +493,7 @@ fn a_word_covers_no_standby_that_begins_after_it() {
 }
 
 /// Bug Z1990. It signs before it is shown the twin, and must not outrank that unseen.
+#[apply(in_version_1)]
 #[test]
 fn a_trusted_start_that_was_cut_off_dates_its_tenure_by_the_word() {
     for ahead in [0, 3_600_000] {
@@ -519,6 +529,7 @@ fn unanchored_tenure(cluster: &Cluster, attested: u64) -> Signed<Tenure> {
 }
 
 /// Bug Z1986. It is cut off between signing its tenure and telling that, and a standby takes over.
+#[apply(in_version_1)]
 #[test]
 fn the_first_recovery_after_a_leaving_fences_off_a_later_standby() {
     for is_killed in [false, true] {
@@ -562,6 +573,7 @@ fn the_first_recovery_after_a_leaving_fences_off_a_later_standby() {
 }
 
 /// Bug Z1989. The store has joined with the second anchor, and the key file does not say that it is for that one.
+#[apply(in_version_1)]
 #[test]
 fn a_word_proves_nothing_about_an_older_builds_key_file() {
     let mut cluster = anchored();
@@ -585,6 +597,7 @@ fn a_word_proves_nothing_about_an_older_builds_key_file() {
 }
 
 /// Bug Z1860. The standby takes its fence, and then the first process helps to certify a payment, and stops.
+#[apply(in_both_versions)]
 #[test]
 fn a_standby_that_was_cut_off_recovers_what_was_signed_meanwhile() {
     let mut cluster = honest_cluster();
@@ -615,6 +628,7 @@ fn recovers_what_is_signed_during_a_cut(cluster: &mut Cluster, standby: Party, i
 }
 
 /// Bug Z2160. The standby is cut off only once it has signed its tenure, which outranks the first process's for ever.
+#[apply(in_version_1)]
 #[test]
 fn so_does_one_whose_tenure_reached_its_peers_late() {
     for is_killed in [false, true] {
@@ -628,6 +642,7 @@ fn so_does_one_whose_tenure_reached_its_peers_late() {
     }
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_fence_that_passes_within_a_tick_ends_a_recovery_all_the_same() {
     let parameters = Parameters {
@@ -641,6 +656,7 @@ fn a_fence_that_passes_within_a_tick_ends_a_recovery_all_the_same() {
 }
 
 /// Bug Z1719. They cannot end their recoveries until the dark one is back.
+#[apply(in_version_1)]
 #[test]
 fn of_two_that_recover_together_one_gives_way_before_either_votes() {
     for lead in [0, 30, 1_000, 3_000, 20_000] {
@@ -664,6 +680,7 @@ fn of_two_that_recover_together_one_gives_way_before_either_votes() {
 }
 
 /// Bug Z1718. The twin is on a second primary, with a clock that is a little ahead.
+#[apply(in_version_1)]
 #[test]
 fn an_anchored_process_that_gave_way_takes_its_operators_word_at_once() {
     let mut cluster = anchored();
@@ -684,6 +701,7 @@ fn an_anchored_process_that_gave_way_takes_its_operators_word_at_once() {
 }
 
 /// Bug Z1677.
+#[apply(in_both_versions)]
 #[test]
 fn after_a_switchover_a_whole_log_wins_against_an_empty_one_that_came_first() {
     let mut cluster = anchored();
@@ -718,6 +736,7 @@ fn a_switchover_that_loses_nothing_stops_no_payment_beside_a_dark_validator() {
 }
 
 /// Bug Z462. The files of the anchor's server are put back, to heads that an empty log cannot place.
+#[apply(in_both_versions)]
 #[test]
 fn restores_in_quick_succession_do_not_look_like_a_twin_to_an_empty_store() {
     let mut cluster = anchored();

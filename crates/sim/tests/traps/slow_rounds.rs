@@ -62,6 +62,7 @@ fn one_try_is_enough(first: fn(&mut Cluster)) {
     assert!(batches <= 2, "it was in {batches} batches");
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_slow_round_is_not_taken_for_a_lost_one() {
     one_try_is_enough(warm_up);

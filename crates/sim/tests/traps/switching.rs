@@ -11,7 +11,11 @@ use lantern_protocol::{Protocol, Roster, Step, api::Code, wire::RequestError};
 use lantern_sim::{Conditions, ScriptedGateway};
 
 pub(super) fn upgraded(is_anchored: bool) -> Cluster {
-    let mut cluster = Cluster::stopped(founding_of_four(), Conditions::default(), 0);
+    let mut cluster = Cluster::stopped(
+        lantern_sim::under_fences(founding_of_four),
+        Conditions::default(),
+        0,
+    );
     if is_anchored {
         ALL.iter().for_each(|&id| cluster.anchor(id));
     }

@@ -69,18 +69,29 @@ pub(super) fn after_a_takeover(
     cluster
 }
 
-/// After a reboot, `peer` must still know of a successor's `fence`. Its tenure stops the sleeper too, and would hide that loss.
+/// Whether the sleeper has found out. Under lineups a claim leaves it in doubt, and not lost.
+pub(super) fn has_given_up(cluster: &Cluster) -> bool {
+    match cluster.founding.has_lineups() {
+        true => cluster.is_doubting(0),
+        false => cluster.count(0, Event::Recovering) == 1,
+    }
+}
+
+/// After a reboot, `peer` must still know of a successor's `fence`, or its claim. Its tenure stops the sleeper too, and would hide that loss.
 fn reboots_and_objects(cluster: &mut Cluster, peer: ValidatorId, fence: WallTime) {
     reboot(cluster, peer);
     joins(cluster, peer);
     let safety = cluster.validator(peer).safety();
-    let objects = safety.check_no_successor(0, fence).is_err();
+    let objects = safety.check_no_successor(0, fence).is_err() || safety.floor_claim(0).is_some();
     assert!(objects, "it has forgotten the successor's fence");
 }
 
 /// Has `liar` deny that any process has a successor.
 pub(super) fn hide_successors(cluster: &mut Cluster, liar: ValidatorId) {
     Hider::wrap(cluster, liar, 0);
+    if cluster.founding.has_lineups() {
+        return;
+    }
     let sleepers = cluster.validator(0).safety().tenures(liar).held.remove(0);
     let successors = cluster.validator(liar).safety().tenure_of(0);
     tenures::edit_tenures(cluster, liar, move |held| {
@@ -90,7 +101,7 @@ pub(super) fn hide_successors(cluster: &mut Cluster, liar: ValidatorId) {
     });
 }
 
-/// Answers as if it had been asked about another time, and shows no position.
+/// Answers as if it had been asked about another time, and shows no position or claim.
 struct Hider {
     honest: Box<dyn Machine>,
     successors_from: u64,
@@ -133,10 +144,13 @@ impl Machine for Hider {
 
     fn poll(&mut self) -> Option<Effect> {
         let mut effect = self.honest.poll()?;
-        if let Effect::Reply(_, frame) = &mut effect
-            && let Reply::Report(report) = &mut frame.reply
-        {
-            report.yours = None;
+        if let Effect::Reply(_, frame) = &mut effect {
+            match &mut frame.reply {
+                Reply::Report(report) => report.yours = None,
+                Reply::Survey(survey) => (survey.your_claim, survey.your_end) = (None, None),
+                Reply::Claims(shown) => shown.claims.0.retain(|claim| claim.signer != 0),
+                _ => {}
+            }
         }
         Some(effect)
     }
@@ -146,27 +160,30 @@ impl Machine for Hider {
     }
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn one_honest_reporter_stops_a_replaced_process_even_after_its_reboot() {
     let mut cluster = after_a_takeover(&[2, LIAR], |_, _| {});
-    let read = read_of_the_shop(&cluster);
+    let read = read_of_the_shop(&cluster, 0);
     assert!(cluster.ask(0, read).is_none());
     refuses_the_rival(&mut cluster, 10_000);
     reboot(&mut cluster, 0);
     refuses_the_rival(&mut cluster, 10_000);
 
     cluster.heal();
-    assert!(cluster.run_until(5_000, |it| it.count(0, Event::Recovering) == 1));
+    assert!(cluster.run_until(5_000, has_given_up));
     joins(&mut cluster, 0);
     settles(&mut cluster, HONEST, SHOP, 100);
     bob_pays(&mut cluster, HONEST);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_replaced_process_that_hears_from_all_recovers_by_itself() {
     let mut cluster = after_a_takeover(&[1, 2, LIAR], |_, _| {});
     refuses_the_rival(&mut cluster, 30_000);
-    assert!(cluster.count(0, Event::Recovering) > 0);
+    let has_new_life = cluster.validator(0).safety().claim().is_some();
+    assert!(cluster.count(0, Event::Recovering) > 0 || has_new_life);
     bob_pays(&mut cluster, HONEST);
 }
 
@@ -204,6 +221,7 @@ impl Machine for LateReport {
 }
 
 /// Bug Z600. Validators 1 and 2 take its own fence for a successor's.
+#[apply(in_version_1)]
 #[test]
 fn a_report_from_before_a_roll_call_is_not_adopted_in_its_recovery() {
     let mut cluster = anchored();
@@ -226,6 +244,7 @@ fn a_report_from_before_a_roll_call_is_not_adopted_in_its_recovery() {
     bob_pays(&mut cluster, HONEST);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_reporter_remembers_a_successor_through_pruning_and_a_reboot() {
     let mut cluster = after_a_takeover(&[2, LIAR], |cluster, standby| {
@@ -236,6 +255,7 @@ fn a_reporter_remembers_a_successor_through_pruning_and_a_reboot() {
     refuses_the_rival(&mut cluster, 10_000);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_reporter_that_loses_its_disk_learns_of_the_successor_again() {
     let mut cluster = after_a_takeover(&[2, LIAR], |cluster, standby| {
@@ -252,6 +272,7 @@ fn a_reporter_that_loses_its_disk_learns_of_the_successor_again() {
 }
 
 /// Its clock shows no long silence, so only the row's version gives the restore away.
+#[apply(in_both_versions)]
 #[test]
 fn a_row_that_is_written_again_is_a_break() {
     let mut cluster = anchored();
@@ -263,6 +284,7 @@ fn a_row_that_is_written_again_is_a_break() {
     bob_pays(&mut cluster, HONEST);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_break_at_every_anchor_beside_a_dark_validator_holds_up_no_payment() {
     let mut cluster = anchored();
@@ -276,6 +298,7 @@ fn a_break_at_every_anchor_beside_a_dark_validator_holds_up_no_payment() {
     assert_eq!(cluster.count(0, Event::Joined), 1);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_liar_that_invents_a_successor_stops_nobody() {
     let mut cluster = anchored();
@@ -293,6 +316,7 @@ fn a_liar_that_invents_a_successor_stops_nobody() {
 }
 
 /// The sleeper's fence is later than the standby's, and earlier than the standby's vote.
+#[apply(in_version_1)]
 #[test]
 fn a_fence_that_was_taken_without_the_row_is_taken_again() {
     let mut cluster = anchored();
@@ -321,6 +345,7 @@ fn a_fence_that_was_taken_without_the_row_is_taken_again() {
 }
 
 /// Another process may have voted until the break, on a clock that was ahead.
+#[apply(in_version_1)]
 #[test]
 fn a_break_during_a_recovery_begins_it_again_after_a_whole_quarantine() {
     let mut cluster = anchored();
@@ -336,11 +361,13 @@ fn a_break_during_a_recovery_begins_it_again_after_a_whole_quarantine() {
 }
 
 /// Bug Z400.
+#[apply(in_both_versions)]
 #[test]
 fn a_restored_row_does_not_vouch_for_a_store_whose_copied_files_have_voted() {
     wake_after_a_copy(Cluster::copy_files, |row| row);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_row_that_has_failed_over_does_not_vouch_for_a_store_whose_clone_has_voted() {
     wake_after_a_copy(|_, _| {}, |row| Row::Restored(row.head().unwrap()));
@@ -376,6 +403,7 @@ fn wake_after_a_copy(prepare: fn(&mut Cluster, Party), restore: fn(Row) -> Row) 
 }
 
 /// Bug Z401. Of seven, 5 and 6 lie, 4 gave the standby no report, and 3 has forgotten that it did.
+#[apply(in_both_versions)]
 #[test]
 fn a_reporter_that_recovers_without_the_successor_still_knows_of_it() {
     let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
@@ -399,6 +427,7 @@ fn a_reporter_that_recovers_without_the_successor_still_knows_of_it() {
 }
 
 /// The same, but 3 reports first, and has recovered before another honest peer hears of the standby.
+#[apply(in_version_1)]
 #[test]
 fn a_reporter_that_loses_its_disk_during_a_takeover_is_told_again() {
     let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
@@ -454,6 +483,7 @@ fn after_half_a_takeover() -> Cluster {
 }
 
 /// Bug Z463.
+#[apply(in_version_1)]
 #[test]
 fn a_process_whose_successor_reached_few_peers_votes_again_beside_a_dark_one() {
     let mut cluster = after_half_a_takeover();
@@ -461,6 +491,7 @@ fn a_process_whose_successor_reached_few_peers_votes_again_beside_a_dark_one() {
     assert!(votes, "it neither votes nor recovers");
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_declared_recovery_ends_a_split_roll_call() {
     let mut cluster = after_half_a_takeover();
@@ -471,6 +502,7 @@ fn a_declared_recovery_ends_a_split_roll_call() {
 }
 
 /// Bug Z603. The sleeper once began a recovery on a clock that was an hour fast, while too few peers could tell it so.
+#[apply(in_both_versions)]
 #[test]
 fn a_fence_from_a_fast_clock_hides_no_later_successor() {
     let mut cluster = anchored();
@@ -498,6 +530,7 @@ fn a_fence_from_a_fast_clock_hides_no_later_successor() {
 }
 
 /// A standby reaches only the liar, which passes its tenure on once the takeover has been undone.
+#[apply(in_version_1)]
 #[test]
 fn a_dead_standbys_tenure_costs_one_recovery_and_no_more() {
     let mut cluster = anchored();
@@ -524,6 +557,7 @@ fn a_dead_standbys_tenure_costs_one_recovery_and_no_more() {
 }
 
 /// Bug Z640. So much waits for the anchors that every request is dropped, and then their server restarts.
+#[apply(in_both_versions)]
 #[test]
 fn roll_calls_end_though_each_validator_holds_all_the_votes_that_it_can() {
     let mut cluster = anchored();

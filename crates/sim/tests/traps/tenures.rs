@@ -145,6 +145,7 @@ fn is_barred(cluster: &mut Cluster, twin: Party) {
 }
 
 /// Bug Z402. Only validator 1 and the liar hear of the enrolment.
+#[apply(in_version_1)]
 #[test]
 fn one_honest_peer_bars_a_key_file_from_before_enrolment() {
     one_honest_peer_bars_it(hide_enrolment);
@@ -168,6 +169,7 @@ fn one_honest_peer_bars_it(lie: fn(&mut Cluster, ValidatorId)) {
     bob_pays(&mut cluster, HONEST);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_store_from_before_enrolment_is_barred_too() {
     let mut cluster = honest_cluster();
@@ -180,6 +182,7 @@ fn a_store_from_before_enrolment_is_barred_too() {
     is_barred(&mut cluster, twin);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn an_enrolment_is_remembered_through_pruning_and_reboots() {
     let mut cluster = anchored();
@@ -190,6 +193,7 @@ fn an_enrolment_is_remembered_through_pruning_and_reboots() {
     is_barred(&mut cluster, twin);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn an_enrolment_outlives_every_disk_that_heard_of_it() {
     let mut cluster = Cluster::anchored(Founding::new(7, &[100, 100, 0, 0], Parameters::default()));
@@ -205,6 +209,7 @@ fn an_enrolment_outlives_every_disk_that_heard_of_it() {
 }
 
 /// Validator 6 is dark while the key leaves, and so still holds the enrolment. The second recovery needs its answer.
+#[apply(in_version_1)]
 #[test]
 fn a_key_that_has_left_recovers_from_a_lost_disk_by_itself() {
     let mut cluster = Cluster::anchored(Founding::new(7, &[100, 100, 0, 0], Parameters::default()));
@@ -221,6 +226,7 @@ fn a_key_that_has_left_recovers_from_a_lost_disk_by_itself() {
     joins(&mut cluster, 0);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_forged_enrolment_bars_nobody() {
     let mut cluster = honest_cluster();
@@ -238,6 +244,7 @@ fn a_forged_enrolment_bars_nobody() {
 }
 
 /// Bug Z602. A machine whose clock is an hour fast reaches only the liar, and is replaced.
+#[apply(in_version_1)]
 #[test]
 fn a_pocketed_tenure_from_a_fast_clock_makes_no_honest_peer_object() {
     let mut cluster = anchored();
@@ -277,6 +284,7 @@ fn start_beside_the_liar(cluster: &mut Cluster, validator: ValidatorId) {
 }
 
 /// Bug Z604.
+#[apply(in_version_1)]
 #[test]
 fn a_trusted_disk_votes_with_an_anchor_only_once_peers_know_of_that() {
     let mut cluster = honest_cluster();
@@ -317,6 +325,7 @@ fn at_most_one_votes(cluster: &mut Cluster, twin: Party) {
 }
 
 /// Bug Z605. Of seven, 5 and 6 lie, and only 1 and 2 hear of the enrolment. Then 1's disk goes back.
+#[apply(in_version_1)]
 #[test]
 fn a_doubter_that_counts_doubters_needs_the_tenures_of_nearly_all() {
     let mut cluster = with_no_anchors(7);
@@ -339,6 +348,7 @@ fn a_doubter_that_counts_doubters_needs_the_tenures_of_nearly_all() {
 }
 
 /// Bug Z606. Of seven, 5 and 6 lie. Validator 1 answers and loses its disk, and 2 has forgotten that when it answers.
+#[apply(in_version_1)]
 #[test]
 fn an_old_disk_hides_no_lost_one_from_an_enrolment() {
     let mut cluster = with_no_anchors(7);
@@ -364,6 +374,7 @@ fn an_old_disk_hides_no_lost_one_from_an_enrolment() {
 }
 
 /// Bug Z607. Validator 1 answers as a build from before tenures does.
+#[apply(in_version_1)]
 #[test]
 fn an_enrolment_during_an_upgrade_bars_an_old_key_file() {
     let mut cluster = honest_cluster();
@@ -377,6 +388,7 @@ fn an_enrolment_during_an_upgrade_bars_an_old_key_file() {
 }
 
 /// Bug Z608. Nobody lies, and every peer knows of the second enrolment.
+#[apply(in_version_1)]
 #[test]
 fn a_word_of_leaving_does_not_undo_a_later_enrolment() {
     let mut cluster = anchored();
@@ -399,6 +411,7 @@ fn a_word_of_leaving_does_not_undo_a_later_enrolment() {
 }
 
 /// Validator 1 is the last to be upgraded.
+#[apply(in_version_1)]
 #[test]
 fn an_established_enrolment_reboots_beside_an_older_peer_and_a_dark_one() {
     for is_pruned in [false, true] {
@@ -416,6 +429,7 @@ fn an_established_enrolment_reboots_beside_an_older_peer_and_a_dark_one() {
     }
 }
 
+#[apply(in_version_1)]
 #[test]
 fn an_enrolment_and_a_reboot_of_all_do_not_wait_for_each_other() {
     let mut cluster = honest_cluster();
@@ -426,6 +440,7 @@ fn an_enrolment_and_a_reboot_of_all_do_not_wait_for_each_other() {
 }
 
 /// Bug Z760. The twin learns nothing from any answer about tenures, as a build from before them would not.
+#[apply(in_version_1)]
 #[test]
 fn an_old_key_file_on_an_older_build_gets_too_few_reports() {
     let mut cluster = honest_cluster();
@@ -486,6 +501,7 @@ fn recovers(cluster: &mut Cluster, validator: ValidatorId) {
 }
 
 /// Bug Z761. Nobody lies.
+#[apply(in_version_1)]
 #[test]
 fn an_enrolment_waits_beside_a_copy_that_joined_before_peers_heard_of_it() {
     let mut cluster = honest_cluster();
@@ -505,6 +521,7 @@ fn an_enrolment_waits_beside_a_copy_that_joined_before_peers_heard_of_it() {
     recovers(&mut cluster, 0);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_word_that_no_copy_runs_does_not_cover_a_later_one() {
     let mut cluster = honest_cluster();
@@ -521,6 +538,7 @@ fn a_word_that_no_copy_runs_does_not_cover_a_later_one() {
 }
 
 /// Bug Z763. The second copy restarts, and so signs twice. Only the liar is told.
+#[apply(in_version_1)]
 #[test]
 fn a_second_copy_does_not_clear_the_first() {
     let mut cluster = honest_cluster();
@@ -578,12 +596,14 @@ fn enrols_after_a_copy_and_a_peers_fence(cluster: &mut Cluster) {
 }
 
 /// Bug Z764.
+#[apply(in_version_1)]
 #[test]
 fn a_peers_fence_does_not_clear_a_copy() {
     enrols_after_a_copy_and_a_peers_fence(&mut with_no_anchors(7));
 }
 
 /// Bug Z764.
+#[apply(in_version_1)]
 #[test]
 fn an_incarnation_from_a_fast_clock_does_not_clear_a_copy() {
     let mut cluster = with_no_anchors(7);
@@ -597,6 +617,7 @@ fn an_incarnation_from_a_fast_clock_does_not_clear_a_copy() {
 }
 
 /// Of seven, 5 and 6 lie, and 4 never hears of the copy. Then 1's disk goes back.
+#[apply(in_version_1)]
 #[test]
 fn an_old_disk_hides_no_copy_from_an_enrolment() {
     let mut cluster = with_no_anchors(7);
@@ -620,6 +641,7 @@ fn an_old_disk_hides_no_copy_from_an_enrolment() {
     assert!(!has_joined, "two processes vote");
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_copy_is_remembered_through_pruning_and_every_lost_disk() {
     let parameters = founding_of_four().network.parameters().clone();
@@ -635,6 +657,7 @@ fn a_copy_is_remembered_through_pruning_and_every_lost_disk() {
 }
 
 /// The twin tells nobody of a tenure, as a build from before them would not.
+#[apply(in_version_1)]
 #[test]
 fn an_enrolment_waits_beside_a_copy_on_an_older_build() {
     for is_pruned in [false, true] {
@@ -652,6 +675,7 @@ fn an_enrolment_waits_beside_a_copy_on_an_older_build() {
 }
 
 /// The twin has taken its fence, but has no report until the enrolment is established.
+#[apply(in_version_1)]
 #[test]
 fn an_enrolment_stops_a_copy_on_an_older_build_that_is_still_recovering() {
     let mut cluster = honest_cluster();
@@ -667,6 +691,7 @@ fn an_enrolment_stops_a_copy_on_an_older_build_that_is_still_recovering() {
     assert!(!has_joined, "two processes vote");
 }
 
+#[apply(in_version_1)]
 #[test]
 fn neither_its_own_recovery_nor_a_liar_makes_an_enrolment_wait() {
     let mut cluster = honest_cluster();
@@ -683,6 +708,7 @@ fn neither_its_own_recovery_nor_a_liar_makes_an_enrolment_wait() {
 }
 
 /// Bug Z762. Of ten, 7 to 9 lie, and 4 to 6 have not upgraded. Validator 1 answers and loses its disk, and 2 forgets that.
+#[apply(in_version_1)]
 #[test]
 fn no_two_forgotten_disks_beside_older_builds_hide_an_enrolment() {
     let mut cluster = with_no_anchors(10);

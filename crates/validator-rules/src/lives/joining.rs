@@ -108,7 +108,7 @@ impl Joining {
         if is_starting {
             self.patience.rival = Some((replica.safety().floor(replica.me()), now));
         }
-        if replica.safety().has_denials() {
+        if self.count(|peer| peer.stage().is_some()) + 1 >= replica.network().quorum() {
             // The slowest honest peer may be the only one that knows of it.
             (self.patience.starts_until).get_or_insert(now + Waits::of(replica).hop * 2);
         }

@@ -74,7 +74,7 @@ impl Replica {
             self.count(Event::OldDisk);
             self.count(Event::Recovering);
         }
-        (self.safety).take_survey(self.now.steady, peer, lodging, survey);
+        (self.safety).take_survey(self.now.steady, peer, lodging, survey, self.maker.lineup());
         sign
     }
 

@@ -11,7 +11,7 @@ fn unlisted(cluster: &mut Cluster, wallet: usize) -> u64 {
         account: cluster.founding.address(wallet),
     };
     let Some(Reply::Undecided(page)) =
-        cluster.ask(0, Request::Undecided(query, None, Lineup::ZERO))
+        cluster.ask(0, Request::Undecided(query, None, cluster.lineup()))
     else {
         panic!("the list comes");
     };

@@ -84,11 +84,19 @@ impl Thaw {
     }
 
     fn wipe(&mut self, victim: ValidatorId) {
+        // One that has claimed lives has ended its own, and can help only once it is admitted again.
+        let claims = self.liars.iter().any(|(_, kind)| kind.claims_lives());
+        if claims {
+            self.set_lying(false);
+            (self.liars.iter()).for_each(|&(id, _)| joins(&mut self.cluster, id));
+        }
         self.cluster.wipe(victim);
         self.cluster.start(victim);
         if !(self.cluster).run_until(12_000, |cluster| cluster.is_voting(victim)) {
             self.set_lying(false);
             joins(&mut self.cluster, victim);
+            self.set_lying(true);
+        } else if claims {
             self.set_lying(true);
         }
         // Its fence is a little ahead of the clock.
@@ -221,7 +229,7 @@ fn one_senders_many_rivals_leave_other_accounts_lists_whole() {
         account: founding.address(BOB),
     };
     let Some(Reply::Undecided(page)) =
-        cluster.ask(0, Request::Undecided(query, None, Lineup::ZERO))
+        cluster.ask(0, Request::Undecided(query, None, cluster.lineup()))
     else {
         panic!("the list comes");
     };
