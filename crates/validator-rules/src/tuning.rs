@@ -507,6 +507,10 @@ pub mod checkpoint {
     /// can make one log grow hundreds of times faster than the rest, so the others may see no need.
     pub const ASK_AT_LOG_PERCENT: u64 = 200;
 
+    /// A checkpoint is due once the last is this old, so that an audit is of the last day. The hour that is left outlasts
+    /// the turns that liars can waste.
+    pub const MAX_CHECKPOINT_AGE: Duration = Duration(23 * 3_600_000);
+
     /// A log that has never been pruned, and is no larger than this, is not why a validator is short of room.
     pub const EMPTY_LOG_BYTES: u64 = 4 << 10;
 

@@ -365,3 +365,27 @@ fn liars_gain_no_extra_checkpoints_by_spoiling_the_roll_call() {
         assert_eq!(cluster.violations(), [""; 0]);
     }
 }
+
+/// Validator 3 is away for the second. The others' is new by the time that it returns, so it must ask for another.
+#[test]
+fn a_quiet_network_makes_one_checkpoint_a_day_and_a_restart_does_not_put_it_off() {
+    const HOUR: i64 = 3_600_000;
+    let mut cluster = honest_cluster();
+    let made_by = |cluster: &mut Cluster, hours: i64, running: &[ValidatorId]| {
+        ALL.iter().for_each(|&id| cluster.crash(id));
+        (0..=cluster.client()).for_each(|party| cluster.skew(party, hours * HOUR));
+        running.iter().for_each(|&id| cluster.start(id));
+        cluster.run(10 * TURN);
+        [0, 1, 2, 3].map(|id| cluster.count(id, Event::Checkpointed))
+    };
+    assert_eq!(made_by(&mut cluster, 100, ALL), [0; 4], "nothing was paid");
+    cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), ALL);
+    assert_eq!(made_by(&mut cluster, 122, ALL), [0; 4]);
+    assert_eq!(made_by(&mut cluster, 124, ALL), [1; 4]);
+    assert_eq!(cluster.validator(0).status().checkpoint, 1);
+    assert_eq!(made_by(&mut cluster, 146, ALL), [1; 4]);
+    assert_eq!(made_by(&mut cluster, 148, HONEST), [2, 2, 2, 1]);
+    assert_eq!(made_by(&mut cluster, 149, ALL), [3, 3, 3, 2]);
+    assert_eq!(made_by(&mut cluster, 150, ALL), [3, 3, 3, 2]);
+    assert_eq!(cluster.violations(), [""; 0]);
+}

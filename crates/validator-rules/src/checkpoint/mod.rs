@@ -23,7 +23,8 @@ use super::{
     net::Net,
     replica::{PrunePoint, Replica},
     tuning::checkpoint::{
-        ASK_AT_LOG_PERCENT, BUILD_SLACK_SHARDS, EMPTY_LOG_BYTES, TAKE_CUT_AT_LOG_PERCENT,
+        ASK_AT_LOG_PERCENT, BUILD_SLACK_SHARDS, EMPTY_LOG_BYTES, MAX_CHECKPOINT_AGE,
+        TAKE_CUT_AT_LOG_PERCENT,
     },
     tuning::jobs::SIDE_BY_SIDE,
 };
@@ -145,7 +146,7 @@ impl Checkpoints {
         }
     }
 
-    /// Whether we must ask for a checkpoint: our log is far too large or we are short of room, and none is on its way.
+    /// Whether we must ask for a checkpoint: our log is far too large, we are short of room or ours is old, and none is on its way.
     ///
     /// Short of room, the log's growth is no guide. An old batch or a parked entry can keep a log that the last checkpoint
     /// should have freed.
@@ -153,7 +154,9 @@ impl Checkpoints {
         let growth = self.growth(replica);
         let has_a_log = replica.snapshot().is_some() || growth > EMPTY_LOG_BYTES;
         let is_cramped = has_a_log && replica.disk_pressure() >= DiskPressure::High;
-        (is_cramped || growth >= log_share(replica, ASK_AT_LOG_PERCENT))
+        (is_cramped
+            || is_checkpoint_old(replica)
+            || growth >= log_share(replica, ASK_AT_LOG_PERCENT))
             && !self.is_bound_to_install()
     }
 
@@ -181,6 +184,7 @@ impl Checkpoints {
 
         // Without room we do not vote, so the log might never grow to the usual size.
         let is_due = growth >= replica.network().parameters().checkpoint_bytes
+            || is_checkpoint_old(replica)
             || self.requests.are_granted()
             || replica.disk_pressure() >= DiskPressure::High;
 
@@ -384,6 +388,13 @@ impl Checkpoints {
 fn log_share(replica: &Replica, percent: u64) -> u64 {
     let due_at = replica.network().parameters().checkpoint_bytes;
     u64::try_from(u128::from(due_at) * u128::from(percent) / 100).unwrap_or(u64::MAX)
+}
+
+/// The genesis has no date, so it counts as made with the first payment.
+fn is_checkpoint_old(replica: &Replica) -> bool {
+    let made_at = (replica.snapshot()).map(|it| WallTime(it.checkpoint.claim.time));
+    (made_at.or(replica.first_entry_date()))
+        .is_some_and(|at| replica.now().wall >= at + MAX_CHECKPOINT_AGE)
 }
 
 fn is_nearly_a_turn(replica: &Replica, from: Instant, until: Instant) -> bool {

@@ -5,7 +5,7 @@ use super::{
 };
 use crate::weight::repeats_weight;
 use lantern_protocol::{Batch, Entry, Equivocation, Network, Transfer, ValidatorId};
-use lantern_safety::{Hasher, LogIndex, MissingBatch, Record, Replay, Settled};
+use lantern_safety::{Hasher, LogIndex, MissingBatch, Record, Replay, Settled, WallTime};
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -17,6 +17,8 @@ pub(crate) struct Indexes {
     pub missing: Missing,
     /// Roughly the bytes of the records that have been replayed, or taken by the driver.
     pub(super) log_weight: u64,
+    /// When the batch was issued of the first entry that was replayed or learnt.
+    pub(super) first_date: Option<WallTime>,
 }
 
 impl Indexes {
@@ -28,6 +30,7 @@ impl Indexes {
             parked_bytes: ParkedBytes::default(),
             missing: Missing::default(),
             log_weight: 0,
+            first_date: None,
         }
     }
 
@@ -87,6 +90,12 @@ impl Indexes {
         fetched_from: Option<ValidatorId>,
     ) -> Vec<Equivocation> {
         self.parked_bytes.on_settled(settled, fetched_from);
+        self.first_date.get_or_insert_with(|| {
+            WallTime(match &*settled.entry.entry {
+                Entry::Batch(batch, _) => batch.header().issued,
+                Entry::Receipt(run) => run.receipt().certificate.header.issued,
+            })
+        });
 
         let mut resolved = Vec::new();
         for ((record, transfer), permit) in newly_settled(settled).zip(&settled.permits) {

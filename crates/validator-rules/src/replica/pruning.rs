@@ -3,7 +3,7 @@
 use super::{Listed, Replica, Step, Unfetched, undo::UndoLog};
 use crate::{disk::Snapshot, event::Event};
 use lantern_protocol::{Signed, State, StateClaim};
-use lantern_safety::{Attempt, Cursors, LentShard, LogIndex, Pending, SHARDS};
+use lantern_safety::{Attempt, Cursors, LentShard, LogIndex, Pending, SHARDS, WallTime};
 use std::ops::Range;
 
 /// How far the log may be pruned, once a state has become a checkpoint.
@@ -30,6 +30,11 @@ impl Replica {
     /// The first record that is replayed.
     pub fn snapshot_index(&self) -> LogIndex {
         Snapshot::index_of(self.snapshot())
+    }
+
+    /// The date of the first entry on top of the state that was loaded.
+    pub fn first_entry_date(&self) -> Option<WallTime> {
+        self.indexes.first_date
     }
 
     /// Takes a snapshot that is on the disk.
