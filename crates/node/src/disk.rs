@@ -114,6 +114,14 @@ impl Disk for Storage {
         );
     }
 
+    fn private_snapshot(&self) -> Option<Vec<u8>> {
+        self.store.private()
+    }
+
+    fn set_private_snapshot(&self, bytes: &[u8]) {
+        with_room(&self.hub, || self.store.set_private(bytes));
+    }
+
     fn set_snapshot(&self, snapshot: &Snapshot) {
         with_room(&self.hub, || self.store.set_snapshot(&encode(snapshot)));
         // Damage that this cannot mend is for the next load to find.

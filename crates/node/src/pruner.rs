@@ -164,8 +164,9 @@ impl Pruner {
         snapshot.inspect(|it| self.told.progress.permit(it.keep_from, it.covered));
     }
 
-    /// Notes whether the others need `validator`.
+    /// Notes whether the others need `validator`, and what its private snapshot takes.
     pub fn note_need(&self, validator: &Validator) {
+        (self.told.private_bytes).store(validator.private_bytes(), Relaxed);
         self.told
             .is_indispensable
             .store(validator.is_indispensable(), Relaxed);
@@ -226,6 +227,7 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
         blobs,
         accounts: status.as_ref().map_or(0, |status| status.accounts),
         locks: status.as_ref().map_or(0, |status| status.lock_bytes),
+        private: told.private_bytes.load(Relaxed),
         unsynced,
         needed_log: log.bytes_from(keep_from),
         available: used + free,
@@ -267,6 +269,9 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     }
     if let Some(awaits_vault) = verdict.awaits_vault {
         tell(Input::AwaitingVault(awaits_vault));
+    }
+    if let Some(is_cramped) = verdict.is_cramped_for_a_state {
+        tell(Input::CrampedForAState(is_cramped));
     }
     (hub.is_short_of_room).store(pressure >= DiskPressure::High, Relaxed);
     told.ceiling.store(appended + verdict.room, Relaxed);

@@ -29,6 +29,7 @@ pub(crate) struct Told {
     pub ceiling: AtomicU64,
     /// The size of an entry that they have just refused.
     pub wanted: AtomicU64,
+    pub private_bytes: AtomicU64,
     pub pruning: Mutex<()>,
 }
 

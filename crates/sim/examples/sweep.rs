@@ -3,6 +3,7 @@
 //! `ANCHORS` for anchors and their faults, and `REBOOTS` for reboots, silent rollbacks and clock steps.
 //! With anchors, `TAKEOVERS` gives standbys whose claims are undone.
 //! `CRAMPED` gives disks that fill, and `SLUGGISH` unread answers and stalled jobs. `LANES` gives thaws and hostile openings.
+//! `SPOILED` lets no checkpoint be made in the storm.
 //! `LISTED` has validators list the gateways.
 //! `ROSTERS` gives operators who quarrel over rosters.
 //! `FENCES` founds the network in version 1.
@@ -26,6 +27,7 @@ fn main() -> ExitCode {
         worst,
         cramped: std::env::var_os("CRAMPED").is_some(),
         sluggish: std::env::var_os("SLUGGISH").is_some(),
+        spoiled: std::env::var_os("SPOILED").is_some(),
         anchors: std::env::var_os("ANCHORS").is_some(),
         takeovers: std::env::var_os("TAKEOVERS").is_some(),
         reboots: std::env::var_os("REBOOTS").is_some(),

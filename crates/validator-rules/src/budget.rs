@@ -15,7 +15,9 @@
 
 use crate::{
     disk::{DiskPressure, VotingReserve},
-    tuning::budget::{ACCOUNT_BYTES, LARGE_BUDGET, SPARE_BYTES, TURNS_FOR_A_DOWNLOAD},
+    tuning::budget::{
+        ACCOUNT_BYTES, LARGE_BUDGET, PRIVATE_SHARE, SPARE_BYTES, TURNS_FOR_A_DOWNLOAD,
+    },
 };
 use lantern_protocol::{Millis, Parameters};
 
@@ -26,6 +28,8 @@ pub struct DiskUsage {
     pub blobs: u64,
     /// How many accounts the next state will have.
     pub accounts: u64,
+    /// The private snapshot, which is kept beside the two states.
+    pub private: u64,
     /// The open locks. A checkpoint writes them again before their old records can go, so they need their room twice.
     pub locks: u64,
     /// The records that wait for a sync, and will be written at once.
@@ -39,7 +43,8 @@ pub struct DiskUsage {
 impl DiskUsage {
     /// What is set aside beside the log.
     pub fn reserved(&self) -> u64 {
-        self.blobs.max(2 * ACCOUNT_BYTES * self.accounts) + self.locks + self.unsynced
+        let states = 2 * ACCOUNT_BYTES * self.accounts + self.private;
+        self.blobs.max(states) + self.locks + self.unsynced
     }
 
     /// What cannot be pruned.
@@ -72,6 +77,8 @@ pub struct DiskVerdict {
     pub change: Option<(DiskPressure, VotingReserve)>,
     /// Whether the disk is full and waits for a vault, if that has changed.
     pub awaits_vault: Option<bool>,
+    /// Whether it can spare no room for a private snapshot, if that has changed.
+    pub is_cramped_for_a_state: Option<bool>,
     /// How many bytes may be appended until the next look.
     pub room: u64,
 }
@@ -90,6 +97,7 @@ pub struct DiskBudget {
     turn: Millis,
     levels: (DiskPressure, VotingReserve),
     awaits_vault: bool,
+    is_cramped_for_a_state: bool,
     /// Since when the budget has been spent.
     spent_since: Option<Millis>,
     refused: Option<Refused>,
@@ -102,6 +110,7 @@ impl DiskBudget {
             turn: parameters.checkpoint_turn_ms,
             levels: Default::default(),
             awaits_vault: false,
+            is_cramped_for_a_state: false,
             spent_since: None,
             refused: None,
         }
@@ -152,7 +161,10 @@ impl DiskBudget {
         };
         let levels = (pressure, voting_reserve(needed, budget, available));
         let awaits_vault = pressure == DiskPressure::Full && demand.is_vault_behind;
+        let state = ACCOUNT_BYTES * usage.accounts;
+        let is_cramped = Self::room_to_vote(budget, usage) < state * PRIVATE_SHARE;
         DiskVerdict {
+            is_cramped_for_a_state: change(&mut self.is_cramped_for_a_state, is_cramped),
             change: change(&mut self.levels, levels),
             awaits_vault: change(&mut self.awaits_vault, awaits_vault),
             room: limit.saturating_sub(usage.needed()),
@@ -262,6 +274,22 @@ mod tests {
         // With room to spare, the whole budget is used.
         let is_high = |pressure, _| pressure >= DiskPressure::High;
         assert!(first(BUDGET, 2 * BUDGET, false, is_high) > BUDGET / 16 * 15);
+    }
+
+    #[test]
+    fn a_private_snapshot_takes_no_room_from_the_least_default_budget() {
+        let is_cramped = |gib: u64| {
+            let usage = DiskUsage {
+                accounts: 40_000_000,
+                needed_log: 5 << 30,
+                available: u64::MAX,
+                ..DiskUsage::default()
+            };
+            let mut rule = DiskBudget::new(&Parameters::default());
+            let verdict = rule.judge(0, gib << 30, &usage, &DiskDemand::default());
+            verdict.is_cramped_for_a_state == Some(true)
+        };
+        assert_eq!([17, 25].map(is_cramped), [true, false]);
     }
 
     /// Z1092.

@@ -1,5 +1,10 @@
 //! What a validator keeps on its disk: a log of [`Record`]s, on top of a [`Snapshot`].
 
+mod private;
+
+pub(crate) use private::FeedItem;
+pub use private::PrivateSnapshot;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Batch, Checkpoint, Digest, Entry, Network, Receipt, State, decode};
 use lantern_safety::{Extension, LogIndex, Record};
@@ -27,6 +32,14 @@ pub trait Disk {
 
     /// Replaces the snapshot, atomically and durably.
     fn set_snapshot(&self, snapshot: &Snapshot);
+
+    /// What [`Disk::set_private_snapshot`] was last given, unless the disk has dropped that, as it may at any time.
+    fn private_snapshot(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Replaces the bytes of the [`PrivateSnapshot`], atomically.
+    fn set_private_snapshot(&self, _bytes: &[u8]) {}
 
     /// The same disk, if a job may use it from several threads.
     fn threads(&self) -> Option<&dyn Threads> {

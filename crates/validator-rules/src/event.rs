@@ -75,6 +75,8 @@ pub enum Event {
     Endorsed,
     /// A state that it computed became a checkpoint.
     Checkpointed,
+    /// No checkpoint came, so it kept a state of its own for the next start.
+    KeptPrivately,
     /// It began to fetch a checkpoint.
     Installing,
     /// It installed one.

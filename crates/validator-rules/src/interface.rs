@@ -48,6 +48,9 @@ pub enum Input {
     /// Whether the disk is full, and a vault has yet to copy what the last checkpoint freed. Another would only take room,
     /// so none is built or fetched meanwhile. A driver with no vault need never send this.
     AwaitingVault(bool),
+    /// Whether a third state would take too much of the room that is left, so that no private snapshot is begun. A driver with
+    /// no budget need never send this.
+    CrampedForAState(bool),
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),

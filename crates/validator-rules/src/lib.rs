@@ -53,7 +53,8 @@ pub use budget::{DiskBudget, DiskDemand, DiskUsage, DiskVerdict};
 pub use caller::{Caller, Connection, Source};
 pub use continuity::{Continuity, RowVersions};
 pub use disk::{
-    Disk, DiskPressure, Snapshot, Threads, VotingReserve, earlier_record_needed, read_entry,
+    Disk, DiskPressure, PrivateSnapshot, Snapshot, Threads, VotingReserve, earlier_record_needed,
+    read_entry,
 };
 pub use enrolling::{
     end_of_log, farewell, hearers_needed, is_leaving_held, last_leaving, records_of_leaving,
@@ -180,6 +181,7 @@ impl Machine for Validator {
                     self.replica.expect_no_checkpoint();
                 }
             }
+            Input::CrampedForAState(is_so) => self.checkpoints.is_cramped_for_a_state = is_so,
             Input::Queue(delay) => self.replica.set_queue_delay(Duration(delay)),
             Input::Unread(answers) => self.net.set_unread(answers),
             Input::Linked(peers) => self.net.set_linked(peers),
@@ -277,6 +279,9 @@ impl Validator {
         let is_rejoin_stalled = self.rejoin.is_stalled(replica) || self.joining.is_stalled(replica);
         self.checkpoints
             .tick_download(replica, net, follower, &self.room, is_rejoin_stalled);
+        if replica.is_voting() {
+            self.checkpoints.tick_private(replica, net, follower);
+        }
         replica.log_new_equivocations();
         net.tick(replica);
     }
@@ -375,13 +380,16 @@ impl Validator {
         match outcome {
             Outcome::Nothing => {}
             Outcome::Reply(to, reply) => net.reply_at_once(replica, to, reply),
-            Outcome::Built(time, built) => checkpoints.on_built(replica, net, time, built),
+            Outcome::Built(time, built) => {
+                checkpoints.on_built(replica, net, follower, time, built)
+            }
             Outcome::Stored(peer, name, stored) => {
                 checkpoints.on_stored(replica, net, follower, peer, name, stored)
             }
             Outcome::Reconciled(reconciled) => {
                 checkpoints.on_reconciled(replica, net, follower, reconciled)
             }
+            Outcome::Kept(private) => checkpoints.on_kept(replica, private),
             Outcome::Adopted(snapshot) => checkpoints.on_adopted(replica, snapshot),
             Outcome::Installed => checkpoints.on_installed(replica, net),
         }
@@ -508,6 +516,22 @@ impl Validator {
     /// The checkpoint that its log is replayed on, and how far the log may be pruned.
     pub fn snapshot(&self) -> Option<&Snapshot> {
         self.replica.snapshot()
+    }
+
+    /// About how much disk its private snapshot takes, if it has one.
+    pub fn private_bytes(&self) -> u64 {
+        self.replica.private_snapshot().map_or(0, |it| {
+            it.state.accounts * tuning::budget::ACCOUNT_BYTES
+                + it.entries * size_of::<disk::FeedItem>() as u64
+        })
+    }
+
+    /// A hash of all that its feed lists from the checkpoint on, for a test that compares two loads of one disk.
+    pub fn feed_digest(&self) -> lantern_protocol::Digest {
+        let feed = self.replica.feed();
+        let from = feed.index_covered_by(self.replica.snapshot_state().transfers);
+        let items = Vec::from_iter(feed.items_within(from..LogIndex(u64::MAX)));
+        lantern_protocol::Digest::of(&[&lantern_protocol::encode(&(from, items))])
     }
 
     /// For how long a checkpoint has been due, while it voted.

@@ -5,7 +5,7 @@
 
 use super::{
     Validator,
-    disk::{Disk, Snapshot, read_batch, read_extended},
+    disk::{Disk, PrivateSnapshot, Snapshot, read_batch, read_extended},
     event::Event,
     memory::Scale,
     replica::{Feed, Indexes, Listed, Parts, Replica},
@@ -67,6 +67,7 @@ pub struct Restore {
     parked_bytes: usize,
     scale: Scale,
     snapshot: Option<Snapshot>,
+    private: Option<PrivateSnapshot>,
 
     pub(super) replay: Replay,
     indexes: Indexes,
@@ -106,11 +107,43 @@ enum List {
 impl Restore {
     /// Begins on `snapshot`, or on the genesis if there is none.
     pub fn new(identity: Identity, snapshot: Option<Snapshot>) -> Self {
+        Self::on(identity, snapshot, None)
+    }
+
+    /// Begins on a `private` snapshot instead, if one was [found](PrivateSnapshot::find). If anything then proves
+    /// damaged, begin again without it.
+    pub fn with_private(
+        identity: Identity,
+        snapshot: Option<Snapshot>,
+        private: Option<PrivateSnapshot>,
+        disk: &dyn Disk,
+    ) -> Result<Self, Damaged> {
+        let mut restore = Self::on(identity, snapshot, private);
+        if let Some(private) = &restore.private {
+            restore.jump = private.jump;
+            restore.indexes.log_weight = private.weight;
+            restore.feed.expect(private);
+            for name in &private.lists {
+                let items = disk.blob(name).and_then(|bytes| decode(&bytes).ok());
+                (restore.feed).extend(items.ok_or(Damaged("a list of the feed is missing"))?);
+            }
+        }
+        Ok(restore)
+    }
+
+    fn on(
+        identity: Identity,
+        snapshot: Option<Snapshot>,
+        private: Option<PrivateSnapshot>,
+    ) -> Self {
         let secret = |purpose: &[u8]| Digest::of(&[purpose, &identity.entropy]).0;
         let [a, b, c, d] = decode(&secret(b"tables")).expect("32 bytes are four numbers");
         let hasher = Hasher::with_seeds(a, b, c, d);
         let state = Snapshot::state_of(snapshot.as_ref(), &identity.network);
-        let scale = Scale::new(identity.memory_bytes, state.accounts);
+        let covered = Snapshot::index_of(snapshot.as_ref());
+        let (accounts, from) =
+            (private.as_ref()).map_or((state.accounts, covered), |it| (it.state.accounts, it.from));
+        let scale = Scale::new(identity.memory_bytes, accounts);
         let setup = Setup {
             network: identity.network.clone(),
             me: identity.me,
@@ -122,13 +155,12 @@ impl Restore {
                 .expect("a hash has 16 bytes"),
         };
 
-        let from = Snapshot::index_of(snapshot.as_ref());
         let mut indexes = Indexes::new(hasher.clone());
         indexes.allow_history(scale);
         Self {
-            replay: Replay::new(setup, state.accounts, from),
+            replay: Replay::new(setup, accounts, from),
             indexes,
-            feed: Feed::new(hasher.clone(), from, state.transfers),
+            feed: Feed::new(hasher.clone(), covered, state.transfers),
             cursors: Cursors::new(),
             batches: CachedBatches::default(),
             recalled_runs: 0,
@@ -149,6 +181,7 @@ impl Restore {
             scale,
             hasher,
             snapshot,
+            private,
         }
     }
 
@@ -159,7 +192,12 @@ impl Restore {
         disk: &dyn Disk,
         end: u64,
     ) -> Result<Self, Damaged> {
-        let mut restore = Self::new(identity, snapshot);
+        Self::new(identity, snapshot).load(disk, end)
+    }
+
+    /// Does the rest of what [`Self::from_disk`] does.
+    pub fn load(self, disk: &dyn Disk, end: u64) -> Result<Self, Damaged> {
+        let mut restore = self;
         let malformed = |_| Damaged("something in it is malformed");
 
         let blob = |name: &Digest| {
@@ -196,6 +234,10 @@ impl Restore {
 
     /// The state to load.
     pub fn state(&self) -> State {
+        (self.private.as_ref()).map_or(self.checkpoint(), |private| private.state)
+    }
+
+    fn checkpoint(&self) -> State {
         Snapshot::state_of(self.snapshot.as_ref(), &self.network)
     }
 
@@ -298,11 +340,11 @@ impl Restore {
             Record::Cursors(cursors) => self.cursors.clone_from(cursors),
             Record::Recovery(state) => self.feed.note_restart(state.restarted_at()),
             // A copy of a running store can be so. Its cursors have then passed transfers that it does not hold.
-            Record::Jump(transfers) if *transfers > self.state().transfers => {
+            Record::Jump(transfers) if *transfers > self.checkpoint().transfers => {
                 return Err(Damaged("its log was written on a later checkpoint"));
             }
             Record::Jump(transfers) => {
-                self.jump = (*transfers == self.state().transfers).then_some(index)
+                self.jump = (*transfers == self.checkpoint().transfers).then_some(index)
             }
             Record::Missing(exported, stretches) => {
                 self.indexes.missing.replay(exported, stretches)
@@ -457,6 +499,7 @@ impl Restore {
             scale: self.scale,
         };
         let mut replica = Replica::new(parts, now);
+        replica.set_private_snapshot(self.private);
         if begins_recovery {
             replica.count(Event::Recovering);
         }

@@ -34,6 +34,10 @@ pub mod budget {
     /// A budget that is so large can spare its own voting reserve. A smaller one's would be too small to finish what is open.
     pub const LARGE_BUDGET: u64 = 16 << 30;
 
+    /// A private snapshot's state may take one part in so many of the room that is left, and its locks of the log that it
+    /// spares a replay. So it shortens the time until the disk is full by a quarter at most.
+    pub const PRIVATE_SHARE: u64 = 8;
+
     /// What is left to others on a file system that is smaller than the budget.
     pub const SPARE_BYTES: u64 = 256 << 20;
 

@@ -36,6 +36,9 @@ pub struct Args {
     /// Make honest validators slow to read their peers' answers and stall their jobs, and let liars keep answers unread.
     #[arg(long)]
     sluggish: bool,
+    /// Let no checkpoint be made during the storm, so that restarts use private snapshots.
+    #[arg(long)]
+    spoiled: bool,
     /// Have wallets freeze and thaw their accounts, and attackers sign openings at random.
     #[arg(long)]
     lanes: bool,
@@ -65,6 +68,7 @@ pub fn run(
         takeovers,
         cramped,
         sluggish,
+        spoiled,
         lanes,
         listed,
         rosters,
@@ -86,6 +90,7 @@ pub fn run(
             takeovers,
             cramped,
             sluggish,
+            spoiled,
             lanes,
             listed,
             rosters,

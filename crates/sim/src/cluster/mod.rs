@@ -11,6 +11,7 @@ mod faults;
 mod gateway;
 mod host;
 mod reader;
+mod restoring;
 mod rosters;
 mod script;
 mod unpacking;
@@ -67,6 +68,10 @@ pub struct Conditions {
     pub file_system: Option<u64>,
     /// Whether a validator that starts fetches the receipts of a checkpoint, as an archive does.
     pub archives: bool,
+    /// Whether signatures on states are lost, so that every candidate fails.
+    pub loses_endorsements: bool,
+    /// Whether cuts are lost, so that only their proposers build a state.
+    pub loses_cuts: bool,
 }
 
 impl Default for Conditions {
@@ -90,6 +95,8 @@ impl Default for Conditions {
             scale: 1,
             file_system: None,
             archives: false,
+            loses_endorsements: false,
+            loses_cuts: false,
         }
     }
 }

@@ -88,7 +88,12 @@ impl Cluster {
         let opens = matches!(&ask.request, Request::Ballot(it) if it.statement.step == Step::Open);
         let finishes = matches!(ask.request, Request::Finish(_) | Request::Vote(_))
             && self.party_state(from).host.is_some();
-        if (opens && self.loses_votes_to_open) || (finishes && self.loses_finishing) {
+        let is_spoiled = match ask.request {
+            Request::Endorse(_) => self.conditions.loses_endorsements,
+            Request::Propose(_) => self.conditions.loses_cuts,
+            _ => false,
+        };
+        if is_spoiled || (opens && self.loses_votes_to_open) || (finishes && self.loses_finishing) {
             return;
         }
         let action: Box<dyn Fn(Caller) -> Action> = match ask.request {

@@ -52,6 +52,7 @@ impl Storm {
             dice.percent(50)
                 .then(|| (fault, rarity * dice.pick(&[800, 2_000, 4_000])))
         };
+        cluster.conditions.loses_endorsements = options.spoiled;
         let faults = FaultKind::VARIANTS.iter().filter_map(&mut pick).collect();
         let twinned = plan.faulty.iter().filter(|(_, role)| **role == Role::Twins);
         let twins = twinned.map(|(&id, _)| [id, cluster.add_twin(id)]).collect();
@@ -213,6 +214,7 @@ fn noise(scene: &mut Scene) {
         straggling: dice.pick(&[0, 3, 25]),
         sync: dice.pick(&[plan.conditions.sync, 400]),
         job: dice.pick(&[plan.conditions.job, 600]),
+        loses_endorsements: cluster.conditions.loses_endorsements,
         ..plan.conditions
     };
     cluster.narrate(format_args!("{:?}", cluster.conditions));

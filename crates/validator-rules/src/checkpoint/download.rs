@@ -154,7 +154,7 @@ impl Download {
         if self.missing.contains(&name) && !self.storing.contains_key(&name) {
             self.storing.insert(name, fetch);
             let job = match self.chunks {
-                None => Job::store_manifest(peer, name, bytes, replica.snapshot_state().manifest),
+                None => Job::store_manifest(peer, name, bytes, super::private::kept_blobs(replica)),
                 Some(_) => Job::store_chunk(peer, name, bytes),
             };
             net.start_job_at_once(replica, job);

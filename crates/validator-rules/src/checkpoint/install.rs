@@ -273,10 +273,11 @@ impl Checkpoints {
             replica.hasher().clone(),
             manifest,
             (replica.snapshot()).map(|ours| ours.checkpoint.claim.state.manifest),
+            replica.private_snapshot(),
             from.0..until.0,
             self.backfill.is_some(),
         );
-        let job = reconcile_job(replica, Box::new(reconciler));
+        let (job, _) = reconcile_job(replica, Box::new(reconciler));
         net.start_job(replica, job);
     }
 
@@ -289,10 +290,10 @@ impl Checkpoints {
     ) {
         replica.end_loans();
         match reconciled {
-            Reconciled::Partly(reconciler) => {
-                let job = reconcile_job(replica, reconciler);
-                net.start_job_at_once(replica, job)
-            }
+            Reconciled::Partly(reconciler) => match reconcile_job(replica, reconciler) {
+                (job, true) => net.start_job(replica, job),
+                (job, false) => net.start_job_at_once(replica, job),
+            },
             Reconciled::Wholly {
                 covered,
                 is_held,
@@ -374,14 +375,11 @@ fn is_far_behind(replica: &Replica, checkpoint: &Checkpoint) -> bool {
     lacking * Transfer::SIZE as u64 > cost
 }
 
-/// A job for the `reconciler`'s next step, with the next shards of the ledger.
-fn reconcile_job(replica: &mut Replica, reconciler: Box<Reconciler>) -> Job {
-    let (start, chunk_accounts) = (
-        reconciler.next_shard(),
-        replica.network().parameters().chunk_accounts,
-    );
-    Job::reconcile(
-        reconciler,
-        replica.lend_shards(start..start + SIDE_BY_SIDE, chunk_accounts),
-    )
+/// A job for the `reconciler`'s next step, with the next shards of the ledger, and whether it must wait for a sync.
+fn reconcile_job(replica: &mut Replica, mut reconciler: Box<Reconciler>) -> (Job, bool) {
+    let needs_sync = reconciler.reach(replica.safety().wal().end());
+    let start = reconciler.next_shard();
+    let chunk_accounts = replica.network().parameters().chunk_accounts;
+    let shards = replica.lend_shards(start..start + SIDE_BY_SIDE, chunk_accounts);
+    (Job::reconcile(reconciler, shards), needs_sync)
 }

@@ -12,6 +12,7 @@ mod backfill;
 mod choice;
 mod download;
 mod install;
+mod private;
 mod roll_call;
 mod schedule;
 
@@ -48,6 +49,10 @@ enum Stage {
     Building(Attempt, PrunePoint),
     /// Waiting to sign it.
     Built(Attempt, PrunePoint, State),
+    /// Computing a state for a private snapshot, since that moment.
+    BuildingPrivately(Instant, PrunePoint),
+    /// Writing a private snapshot.
+    Keeping,
     /// Writing the new snapshot.
     Adopting,
 }
@@ -79,6 +84,8 @@ pub(super) struct Checkpoints {
     requests: CheckpointRequests,
     /// See [`Input::AwaitingVault`](crate::Input::AwaitingVault).
     pub awaits_vault: bool,
+    /// See [`Input::CrampedForAState`](crate::Input::CrampedForAState).
+    pub is_cramped_for_a_state: bool,
 }
 
 /// What other components must know.
@@ -194,7 +201,7 @@ impl Checkpoints {
             Stage::Building(attempt, _) => {
                 is_nearly_a_turn(replica, attempt.began(), replica.now().steady)
             }
-            Stage::Idle | Stage::Built(..) | Stage::Adopting => false,
+            _ => false,
         };
 
         Readiness {
@@ -213,7 +220,7 @@ impl Checkpoints {
         let is_cut_new = replica.now().steady <= arrived + Timing::of(replica).margin;
         let awaits_signatures = (self.new_candidate(replica))
             .is_some_and(|candidate| is_nearly_a_turn(replica, candidate.began, arrived));
-        matches!(self.stage, Stage::Adopting) || (is_cut_new && awaits_signatures)
+        matches!(self.stage, Stage::Adopting | Stage::Keeping) || (is_cut_new && awaits_signatures)
     }
 
     /// The candidate, if others' signatures on it may still be on their way.
@@ -254,12 +261,7 @@ impl Checkpoints {
         let covered = undoable.fold(replica.safety().wal().end(), Ord::min);
         let prune_point = replica.relog_state(covered, follower.cursors());
 
-        // Old blobs are deleted at once. Held for a sync, this would run after the slices and delete what they wrote.
-        net.start_job_at_once(replica, Job::retain(replica.snapshot_state().manifest));
-
-        replica.collect_new_steps();
-        let builder = Builder::new(replica.network().clone(), replica.hasher().clone(), hint);
-        next_slice(replica, net, &attempt, Box::new(builder));
+        self.start_builder(replica, net, hint, attempt.cut_time());
         self.stage = Stage::Building(attempt, prune_point);
     }
 
@@ -267,29 +269,31 @@ impl Checkpoints {
         &mut self,
         replica: &mut Replica,
         net: &mut Net,
-        cut_time: WallTime,
+        follower: &Follower,
+        time: WallTime,
         built: Built,
     ) {
-        let (attempt, prune_point) = match std::mem::take(&mut self.stage) {
-            Stage::Building(attempt, prune_point) if attempt.cut_time() == cut_time => {
-                (attempt, prune_point)
-            }
+        let began = match &self.stage {
+            Stage::Building(attempt, _) if attempt.cut_time() == time => attempt.began(),
+            Stage::BuildingPrivately(began, _) if time == private::NO_CUT => *began,
             // That build gave way to a better cut.
-            other => return self.stage = other,
+            _ => return,
         };
-
         let state = match built {
-            Built::Partly(builder) => {
-                next_slice(replica, net, &attempt, builder);
-                return self.stage = Stage::Building(attempt, prune_point);
-            }
+            Built::Partly(builder) => return next_slice(replica, net, time, began, builder),
             Built::Wholly(state) => state,
         };
         replica.stop_collecting_steps();
         replica.end_loans();
-        if let Some(state) = state {
-            self.stage = Stage::Built(attempt, prune_point, state);
-            self.sign_if_built(replica, net);
+        match (std::mem::take(&mut self.stage), state) {
+            (Stage::Building(attempt, prune_point), Some(state)) => {
+                self.stage = Stage::Built(attempt, prune_point, state);
+                self.sign_if_built(replica, net);
+            }
+            (Stage::BuildingPrivately(_, point), Some(state)) => {
+                self.keep_privately(replica, net, follower, state, point)
+            }
+            _ => {}
         }
     }
 
@@ -431,21 +435,26 @@ fn hint(replica: &Replica, cut: Cut, attempt: &Attempt) -> Hint {
 }
 
 /// Lends the builder its next shards, with all that settled since the last ones. The ledger is never held still.
-fn next_slice(replica: &mut Replica, net: &mut Net, attempt: &Attempt, builder: Box<Builder>) {
+fn next_slice(
+    replica: &mut Replica,
+    net: &mut Net,
+    time: WallTime,
+    began: Instant,
+    builder: Box<Builder>,
+) {
     // A build yields to votes only while it is on course to end in half a turn.
     let shards = (builder.next_shard() + BUILD_SLACK_SHARDS) as u64;
     let allowed = Timing::of(replica).turn / 2 * shards / SHARDS as u64;
-    let can_wait = replica.now().steady < attempt.began() + allowed;
+    let can_wait = replica.now().steady < began + allowed;
 
     // It takes about a chunk's worth, or all that is due if it is to end in a third of a turn. So it uses no more threads
     // than it must.
-    let due =
-        (replica.now().steady - attempt.began()).0 * 3 * SHARDS as u64 / Timing::of(replica).turn.0;
+    let due = (replica.now().steady - began).0 * 3 * SHARDS as u64 / Timing::of(replica).turn.0;
     let start = builder.next_shard();
     let at_least = start..(due as usize).min(start + SIDE_BY_SIDE);
     let chunk_accounts = replica.network().parameters().chunk_accounts;
     let slice = Slice {
-        time: attempt.cut_time(),
+        time,
         steps: replica.take_new_steps(),
         shards: replica.lend_shards(at_least, chunk_accounts),
         can_wait,

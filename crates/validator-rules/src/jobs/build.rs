@@ -27,7 +27,7 @@ struct Undo {
 }
 
 /// A cut, with the entries that it names.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Hint {
     pub undoable: Vec<Step>,
     pub listed: BTreeMap<EntryId, Arc<Entry>>,

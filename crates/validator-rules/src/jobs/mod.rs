@@ -1,20 +1,22 @@
 //! Work that needs the disk, or takes too long for the validator's own thread.
 
 mod build;
+mod keep;
 mod lookup;
 mod reconcile;
 mod shards;
 mod state_rows;
 
 pub(super) use build::{Builder, Built, Hint, Slice};
+pub(super) use keep::{Draft, Kept};
 pub(super) use lookup::{Lookup, Stretch};
 pub(super) use reconcile::{Reconciled, Reconciler};
 
 use super::{
     caller::{Connection, Return},
-    disk::{Disk, Snapshot},
+    disk::{Disk, PrivateSnapshot, Snapshot},
 };
-use lantern_protocol::{Digest, Manifest, Network, ValidatorId, decode, wire::Reply};
+use lantern_protocol::{Digest, Network, ValidatorId, wire::Reply};
 use lantern_safety::{LentShard, WallTime};
 
 /// Something for the driver to run on another thread.
@@ -29,8 +31,9 @@ pub struct Done(pub(super) Outcome);
 enum Work {
     Lookup(Return, Lookup),
     Build(Box<Builder>, Slice),
-    Retain(Digest),
-    StoreManifest(ValidatorId, Digest, Vec<u8>, Digest),
+    Retain(Box<Kept>),
+    Keep(Box<Draft>),
+    StoreManifest(ValidatorId, Digest, Vec<u8>, Box<Kept>),
     StoreChunk(ValidatorId, Digest, Vec<u8>),
     Reconcile(Box<Reconciler>, Vec<LentShard>),
     Adopt(Snapshot),
@@ -44,6 +47,7 @@ pub(super) enum Outcome {
     Built(WallTime, Built),
     Stored(ValidatorId, Digest, Stored),
     Reconciled(Reconciled),
+    Kept(PrivateSnapshot),
     Adopted(Snapshot),
     Installed,
 }
@@ -74,20 +78,23 @@ impl Job {
         Self(Work::Build(builder, slice))
     }
 
-    /// Deletes every blob but those of the state with this manifest.
-    pub(super) fn retain(manifest: Digest) -> Self {
-        Self(Work::Retain(manifest))
+    /// Deletes every other blob.
+    pub(super) fn retain(kept: Kept) -> Self {
+        Self(Work::Retain(kept.into()))
     }
 
-    /// Stores a manifest from `peer`, makes room for its chunks beside those of `base`, and finds which
-    /// are missing.
+    pub(super) fn keep(draft: Draft) -> Self {
+        Self(Work::Keep(draft.into()))
+    }
+
+    /// Stores a manifest from `peer`, makes room for its chunks beside what is `kept`, and finds which are missing.
     pub(super) fn store_manifest(
         peer: ValidatorId,
         name: Digest,
         bytes: Vec<u8>,
-        snapshot: Digest,
+        kept: Kept,
     ) -> Self {
-        Self(Work::StoreManifest(peer, name, bytes, snapshot))
+        Self(Work::StoreManifest(peer, name, bytes, kept.into()))
     }
 
     pub(super) fn store_chunk(peer: ValidatorId, name: Digest, bytes: Vec<u8>) -> Self {
@@ -149,19 +156,21 @@ impl Job {
         Done(match self.0 {
             Work::Lookup(to, lookup) => Outcome::Reply(to, lookup.run(network, disk)),
             Work::Build(builder, slice) => Outcome::Built(slice.time, builder.build(slice, disk)),
-            Work::Retain(manifest) => {
-                retain(disk, &[manifest]);
+            Work::Retain(kept) => {
+                kept.delete_the_rest(disk);
                 Outcome::Nothing
             }
+            Work::Keep(draft) => Outcome::Kept(draft.write(disk)),
             Work::StoreManifest(peer, name, bytes, _) | Work::StoreChunk(peer, name, bytes)
                 if Digest::of(&[&bytes]) != name =>
             {
                 Outcome::Stored(peer, name, Stored::Wrong)
             }
-            Work::StoreManifest(peer, name, bytes, snapshot) => {
+            Work::StoreManifest(peer, name, bytes, mut kept) => {
                 disk.put_blob(&name, &bytes);
-                retain(disk, &[snapshot, name]);
-                let mut missing = chunks(&bytes);
+                kept.manifests.push(name);
+                kept.delete_the_rest(disk);
+                let mut missing = keep::chunks(&bytes);
                 let chunks = missing.len();
                 missing.retain(|chunk| disk.blob(chunk).is_none());
                 Outcome::Stored(peer, name, Stored::Manifest { chunks, missing })
@@ -183,21 +192,4 @@ impl Job {
             }
         })
     }
-}
-
-fn chunks(manifest: &[u8]) -> Manifest {
-    decode(manifest).expect("a manifest that a quorum signed decodes")
-}
-
-/// If the disk has damaged a manifest, nothing says which blobs are its chunks. So all stay, until a checkpoint replaces it.
-fn retain(disk: &dyn Disk, manifests: &[Digest]) {
-    let mut keep = manifests.to_vec();
-    for name in manifests {
-        let Some(manifest) = disk.blob(name) else {
-            return;
-        };
-        keep.extend(chunks(&manifest));
-    }
-    keep.sort_unstable();
-    disk.retain_blobs(&keep);
 }

@@ -7,19 +7,22 @@
 //! only entries that had wholly settled before the comparison began are read, so it saw all their transfers.
 //!
 //! Our own checkpoint is compared with it too. An accepted loss breaks the chain, and a checkpoint of the history that was
-//! given up would reverse all that has settled since.
+//! given up would reverse all that has settled since. Where the disk has damaged ours, the log must show instead that it holds
+//! each slot at which the ledger goes beyond the checkpoint.
+//!
+//! After an attack the log can take hours to read. So if the checkpoint holds our private snapshot, reading begins at that.
 
 use super::{
     shards::{in_order, side_by_side},
     state_rows::StateRows,
 };
 use crate::{
-    disk::{Disk, read_entry},
+    disk::{Disk, PrivateSnapshot, read_entry},
     tuning::jobs::RECORDS_PER_JOB,
 };
-use lantern_protocol::{Account, Address, Digest, Entry, Network};
+use lantern_protocol::{Account, Address, Digest, Entry, Network, Slot};
 use lantern_safety::{Hasher, LentShard, LogIndex, Map, SHARDS, shard_of};
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 #[derive(Debug)]
 pub(crate) struct Reconciler {
@@ -27,6 +30,10 @@ pub(crate) struct Reconciler {
     theirs: StateRows,
     /// Our own checkpoint, unless we have none or it is damaged.
     snapshot: Option<StateRows>,
+    /// If it is damaged: the first slot beyond the checkpoint, of each lane since, until an entry is found for it.
+    unproved: Option<BTreeSet<Slot>>,
+    /// Our private snapshot and its place in the log, while the checkpoint seems to hold it.
+    private: Option<(StateRows, LogIndex)>,
     /// For each shard compared so far: the checkpoint's next sequence, of each account that is beyond it. The
     /// key is a hash, to save memory. Of two that collide the lower is kept, which only keeps more log.
     beyond: Vec<Map<u64, u64>>,
@@ -34,6 +41,8 @@ pub(crate) struct Reconciler {
     /// Kept only for an archive.
     ahead: Option<Vec<(Address, u64)>>,
     unread: Range<u64>,
+    /// The records that are yet to be searched for the `unproved`.
+    unsearched: Range<u64>,
 }
 
 /// How one shard differs from the checkpoint. The fields are as in [`Reconciler`].
@@ -41,6 +50,7 @@ struct Difference {
     beyond: Map<u64, u64>,
     is_held: bool,
     ahead: Vec<(Address, u64)>,
+    unproved: Vec<Slot>,
 }
 
 #[derive(Debug)]
@@ -66,6 +76,7 @@ impl Reconciler {
         hasher: Hasher,
         manifest: Digest,
         snapshot: Option<Digest>,
+        private: Option<&PrivateSnapshot>,
         records: Range<u64>,
         is_archive: bool,
     ) -> Self {
@@ -73,6 +84,9 @@ impl Reconciler {
             hasher,
             theirs: StateRows::new(manifest),
             snapshot: snapshot.map(StateRows::new),
+            unproved: None,
+            private: private.map(|it| (StateRows::new(it.state.manifest), it.from)),
+            unsearched: records.start..records.end,
             beyond: Vec::new(),
             is_held: true,
             ahead: is_archive.then(Vec::new),
@@ -82,6 +96,14 @@ impl Reconciler {
 
     pub fn next_shard(&self) -> usize {
         self.beyond.len()
+    }
+
+    /// Says where the log ends as the next shards are lent. Returns whether the next step needs all of it to be durable.
+    pub fn reach(&mut self, end: LogIndex) -> bool {
+        if self.next_shard() < SHARDS {
+            self.unsearched.end = end.0;
+        }
+        self.unproved.is_some()
     }
 
     /// Compares `ours`, which are the next shards. Once all are compared, reads some of the log.
@@ -94,6 +116,19 @@ impl Reconciler {
         if self.next_shard() < SHARDS {
             return self.compare(&ours, disk);
         }
+
+        if let Some((_, from)) = self.private.take() {
+            self.unread = from.0..self.unread.end.max(from.0);
+            self.unproved = None;
+        }
+        if self
+            .unproved
+            .as_ref()
+            .is_some_and(|slots| !slots.is_empty())
+        {
+            return self.search(network, disk);
+        }
+        self.unproved = None;
 
         // A record that cannot be read is kept, as one that goes beyond the checkpoint would be.
         let start = self.unread.start;
@@ -123,25 +158,46 @@ impl Reconciler {
         }
     }
 
+    /// Strikes off the `unproved` slots that the next records certify.
+    fn search(mut self: Box<Self>, network: &Network, disk: &dyn Disk) -> Reconciled {
+        if self.unsearched.is_empty() {
+            return Reconciled::Forked;
+        }
+        let unproved = self.unproved.as_mut().expect("some are sought");
+        for index in self.unsearched.by_ref().take(RECORDS_PER_JOB) {
+            if let Ok(Some(entry)) = read_entry(disk, LogIndex(index)) {
+                for leaf in entry.certified(network).into_iter().flatten() {
+                    unproved.remove(&entry.transfers()[leaf].slot());
+                }
+            }
+        }
+        Reconciled::Partly(self)
+    }
+
     fn compare(mut self: Box<Self>, ours: &[LentShard], disk: &dyn Disk) -> Reconciled {
         let (start, end) = (self.next_shard(), self.next_shard() + ours.len());
         if self.theirs.read_to(end, disk).is_none() {
             return Reconciled::Lost;
         }
         // Installing is how a damaged checkpoint is replaced, so that must not stand in its way.
-        (self.snapshot).take_if(|snapshot| snapshot.read_to(end, disk).is_none());
         if let Some(snapshot) = &mut self.snapshot {
-            if !(start..end).all(|shard| self.theirs.extends(snapshot, shard)) {
-                return Reconciled::Forked;
+            match self.theirs.extends(snapshot, start..end, disk) {
+                Some(true) => {}
+                Some(false) => return Reconciled::Forked,
+                None => (self.snapshot, self.unproved) = (None, Some(BTreeSet::new())),
             }
-            snapshot.forget_before(end);
         }
+        (self.private)
+            .take_if(|(rows, _)| self.theirs.extends(rows, start..end, disk) != Some(true));
 
         for shard in side_by_side(disk, ours.len(), |nth, _| {
             self.compare_shard(start + nth, &ours[nth])
         }) {
             self.beyond.push(shard.beyond);
             self.is_held &= shard.is_held;
+            if let Some(unproved) = &mut self.unproved {
+                unproved.extend(shard.unproved);
+            }
             if let Some(ahead) = &mut self.ahead {
                 ahead.extend(shard.ahead);
             }
@@ -154,6 +210,7 @@ impl Reconciler {
         let mut theirs = self.theirs.of(shard).peekable();
         let (mut beyond, mut is_held, mut ahead) =
             (Map::with_hasher(self.hasher.clone()), true, Vec::new());
+        let mut unproved = Vec::new();
         let mut note_ahead = |theirs: &Account| {
             is_held = false;
             ahead.extend(
@@ -178,6 +235,7 @@ impl Reconciler {
                     .entry(self.hasher.hash_one(account.lane()))
                     .or_insert(next);
                 *kept = next.min(*kept);
+                unproved.extend(self.unproved.as_ref().map(|_| account.lane().slot(next)));
             }
         }
 
@@ -187,6 +245,7 @@ impl Reconciler {
             beyond,
             is_held,
             ahead,
+            unproved,
         }
     }
 

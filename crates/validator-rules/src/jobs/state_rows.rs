@@ -4,7 +4,7 @@ use super::shards::side_by_side;
 use crate::{disk::Disk, tuning::jobs::SIDE_BY_SIDE};
 use lantern_protocol::{Account, Digest, Manifest, decode, decode_chunk};
 use lantern_safety::shard_of;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 #[derive(Debug)]
 pub(super) struct StateRows {
@@ -52,8 +52,20 @@ impl StateRows {
         self.chunks.retain(|chunk| reaches(chunk, shard));
     }
 
-    /// Whether every slot of `shard` that has settled in the `earlier` state has in this one too.
-    pub fn extends(&self, earlier: &Self, shard: usize) -> bool {
+    /// Whether every slot of these `shards` that has settled in the `earlier` state has in this one too, unless that one is damaged.
+    pub fn extends(
+        &self,
+        earlier: &mut Self,
+        shards: Range<usize>,
+        disk: &dyn Disk,
+    ) -> Option<bool> {
+        earlier.read_to(shards.end, disk)?;
+        let extends = shards.clone().all(|shard| self.extends_in(earlier, shard));
+        earlier.forget_before(shards.end);
+        Some(extends)
+    }
+
+    fn extends_in(&self, earlier: &Self, shard: usize) -> bool {
         let mut later = self.of(shard);
         let mut senders = (earlier.of(shard)).filter(|row| row.next > row.lane().first());
         senders.all(|was| {

@@ -3,6 +3,9 @@
 //! Whoever holds every entry before a position, and the checkpoint that the page names, holds all that
 //! this validator held there. A page lists only what is durable, so a position never changes its meaning.
 
+mod saving;
+
+use crate::disk::FeedItem as Item;
 use crate::tuning::replica::{LISTED_CHECKPOINTS, MAX_CERTIFIED_SET_BYTES, MAX_PASSED_OVER};
 use lantern_protocol::{CertifiedSet, EntryId, Listing, Millis, Position, wire::PAGE_SET_BYTES};
 use lantern_safety::{Hasher, LogIndex, Map};
@@ -26,16 +29,6 @@ pub(crate) struct Listed {
 struct Cover {
     index: LogIndex,
     transfers: u64,
-}
-
-#[derive(Debug)]
-struct Item {
-    index: LogIndex,
-    id: EntryId,
-    /// The oldest record that it takes to read the entry: its own, or the one that holds its batch.
-    oldest_record: LogIndex,
-    /// Whether it was logged only for its receipts. It is listed to indexers, but no peer need follow it.
-    is_late: bool,
 }
 
 #[derive(Debug)]

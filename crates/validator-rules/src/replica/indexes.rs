@@ -16,7 +16,7 @@ pub(crate) struct Indexes {
     pub(super) parked_bytes: ParkedBytes,
     pub missing: Missing,
     /// Roughly the bytes of the records that have been replayed, or taken by the driver.
-    pub(super) log_weight: u64,
+    pub log_weight: u64,
     /// When the batch was issued of the first entry that was replayed or learnt.
     pub(super) first_date: Option<WallTime>,
 }

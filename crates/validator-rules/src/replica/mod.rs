@@ -53,7 +53,7 @@ pub(super) use undo::Step;
 
 use super::{
     Source,
-    disk::{DiskPressure, Snapshot, VotingReserve},
+    disk::{DiskPressure, PrivateSnapshot, Snapshot, VotingReserve},
     event::Event,
     memory::Scale,
     tuning::{MAX_QUEUE_DELAY, finish::FIRST_RETRY, replica::MAX_LOCKED_WHILE_BEHIND},
@@ -120,6 +120,7 @@ pub(super) struct Replica {
     undo: UndoLog,
     certificate_delay: CertificateDelay,
     snapshot: Option<Snapshot>,
+    private: Option<PrivateSnapshot>,
     events: VecDeque<Event>,
 }
 
@@ -150,6 +151,7 @@ impl Replica {
             undo: UndoLog::new(parts.scale),
             certificate_delay: CertificateDelay::default(),
             snapshot: parts.snapshot,
+            private: None,
             events: VecDeque::new(),
         };
 

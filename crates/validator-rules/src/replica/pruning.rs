@@ -1,7 +1,10 @@
 //! What the replica does for checkpoints: it lends its shards and its undo log, signs a state, and moves its snapshot.
 
 use super::{Listed, Replica, Step, Unfetched, undo::UndoLog};
-use crate::{disk::Snapshot, event::Event};
+use crate::{
+    disk::{PrivateSnapshot, Snapshot},
+    event::Event,
+};
 use lantern_protocol::{Signed, State, StateClaim};
 use lantern_safety::{Attempt, Cursors, LentShard, LogIndex, Pending, SHARDS, WallTime};
 use std::ops::Range;
@@ -27,9 +30,23 @@ impl Replica {
         Snapshot::state_of(self.snapshot(), &self.network)
     }
 
-    /// The first record that is replayed.
+    /// The first record that is replayed on it.
     pub fn snapshot_index(&self) -> LogIndex {
         Snapshot::index_of(self.snapshot())
+    }
+
+    pub fn private_snapshot(&self) -> Option<&PrivateSnapshot> {
+        self.private.as_ref()
+    }
+
+    /// The feed must not hear of it, or peers would skip entries that no checkpoint holds.
+    pub fn set_private_snapshot(&mut self, private: Option<PrivateSnapshot>) {
+        self.private = private;
+    }
+
+    /// The first record that a start would replay.
+    pub fn replay_index(&self) -> LogIndex {
+        (self.private.as_ref()).map_or(self.snapshot_index(), |private| private.from)
     }
 
     /// The date of the first entry on top of the state that was loaded.
@@ -42,6 +59,7 @@ impl Replica {
         let transfers = snapshot.checkpoint.claim.state.transfers;
         self.feed.cover(LogIndex(snapshot.covered), transfers);
         self.snapshot = Some(snapshot);
+        self.private = None;
     }
 
     pub fn on_pruned(&mut self, first: LogIndex) {
