@@ -86,14 +86,14 @@ pub fn holders_files() -> Vec<Vec<u8>> {
 pub fn parcel(bytes: &[u8]) {
     let parcel = Parcel::from_bytes(bytes.to_vec());
     let mut again = Parcel::default();
-    for entry in parcel.entries().flatten() {
+    for entry in parcel.entries(&mut Vec::new()).flatten() {
         use_entry(&entry);
         again.push(entry);
     }
-    assert_eq!(
-        again.into_bytes() == bytes,
-        parcel.entries().all(|it| it.is_ok())
-    );
+    let mut splices = Vec::new();
+    let is_sound = parcel.entries(&mut splices).all(|it| it.is_ok());
+    let is_first_version = splices.is_empty() && !bytes.starts_with(b"lantern parcel 2");
+    assert_eq!(again.into_bytes() == bytes, is_sound && is_first_version);
 }
 
 pub fn parcels() -> Vec<Vec<u8>> {

@@ -896,10 +896,12 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3404](Z3404-two-devices-take-one-receipt.md) | 2 | Two devices are both told "Paid", for one transfer | Partly fixed |
 | [Z3203](Z3203-each-post-repeats-its-preflight.md) | 3 | Each of a browser's posts repeats its CORS preflight | Fixed |
 | [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Open |
-| [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504, Z3601 and Z3603 | Open |
+| [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504 and Z3601 | Open |
 | [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Open |
 | [Z4021](Z4021-a-paid-row-is-paid-again.md) | 2 | A payout reads a row whose status is "Paid 2027-01-03", or that has `is_cents` 1 | Fixed |
 | [Z4022](Z4022-a-name-is-taken-for-a-unit.md) | 3 | A payout's file is refused for a person's name, or a weekday in its title | Fixed |
 | [Z4023](Z4023-a-placeholder-becomes-the-books.md) | 3 | A template's placeholder becomes a shop's database | Open |
 | [Z4060, Z4062](Z4060-a-life-with-two-histories.md) | 1 | Under lineups, a clone keeps a life, and a copy only steps | Fixed |
 | [Z4061](Z4061-denials-of-two-lineups.md) | 2 | A replaced process, or one of 0.2.0 (Z4140), helps to deny a receipt that exists | Fixed |
+| [Z3603](Z3603-parcels-outrun-the-uplink.md) | 2 | One liar can have parcels outrun the uplink to a vault | Fixed |
+| [Z4180](Z4180-a-damaged-chunk-hides-a-fork.md) | 2 | One damaged chunk switched off the check for a fork | Fixed |

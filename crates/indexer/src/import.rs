@@ -10,8 +10,8 @@ use crate::{
     audit::Checkpoints, blocking::blocking, intake::Intake, position, shared::Lacking as _,
 };
 use futures_util::{StreamExt as _, stream};
-use lantern_protocol::{Digest, Entry, Millis};
-use lantern_vault::{Hour, Parcel, ParcelName, Vault, VaultError};
+use lantern_protocol::{Digest, Millis};
+use lantern_vault::{Hour, Parcel, ParcelName, Splicer, Vault, VaultError};
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
@@ -177,10 +177,24 @@ async fn take_in(intake: &Arc<Intake>, vault: &Vault, name: &ParcelName) -> Read
         }
     };
 
-    let decode = move || parcel.entries().map(Result::ok).collect();
-    let entries: Vec<Option<Entry>> = blocking(decode).await;
-    let count = entries.len();
-    let sound = (intake.add_sound(entries.into_iter().flatten().collect())).await;
+    let decode = move || {
+        let mut splices = Vec::new();
+        let entries = Vec::from_iter(parcel.entries(&mut splices).map(Result::ok));
+        (entries, splices)
+    };
+    let (entries, splices) = blocking(decode).await;
+    let count = entries.len() + splices.len();
+    let mut sound = (intake.add_sound(entries.into_iter().flatten().collect())).await;
+
+    // One at a time, since each may come to a thousand times its size.
+    let mut splicer = Splicer::new(vault, name);
+    for splice in splices {
+        intake.room().await;
+        match splicer.entry(splice).await {
+            Ok(entry) => sound += intake.add_sound(Vec::from_iter(entry)).await,
+            Err(error) => tracing::debug!(parcel = %name, "cannot read what it refers to: {error}"),
+        }
+    }
     if sound < count {
         tracing::warn!(parcel = %name, entries = count - sound, "a vault holds entries that do not verify");
         return Reading::Damaged;

@@ -17,10 +17,10 @@ use crate::{
     metrics::VaultMetrics,
 };
 use lantern_net::replace_file;
-use lantern_protocol::{Network, ValidatorId, decode};
+use lantern_protocol::{Certificate, Millis, Network, ValidatorId, decode};
 use lantern_store::{Error as StoreError, Store};
-use lantern_validator_rules::{Disk as _, LogIndex, Record, Snapshot, read_entry};
-use lantern_vault::{Access, Parcel, Vault, VaultError};
+use lantern_validator_rules::{Disk as _, LogIndex, Record, Snapshot, read_entry_unless};
+use lantern_vault::{Access, Packer, Parcel, Vault, VaultError};
 use std::{
     convert::Infallible,
     fs,
@@ -112,6 +112,7 @@ impl Copier {
             destination,
             progress: progress.clone(),
             copied: 0,
+            packer: Packer::default(),
             jump: snapshot.and_then(Snapshot::jump),
             copied_to: fs::read_to_string(storage.hub.config.store.join(MARKER)).ok(),
             is_marker_due: false,
@@ -153,6 +154,7 @@ struct Copying {
     progress: Arc<Progress>,
     /// The records before this are copied, or are reported.
     copied: u64,
+    packer: Packer,
     /// The record that stands for the last checkpoint that was fetched. It is reported at the start, since on a quiet
     /// network its segment may stay open for days.
     jump: Option<u64>,
@@ -253,11 +255,17 @@ impl Copying {
 
     /// Copies one parcel of the records `from` an index, and no further than `until`.
     async fn copy(&mut self, from: u64, until: u64) -> Result<(), VaultError> {
-        let mut parcel = Parcel::default();
+        // A packer that has filled a parcel in vain must not be used again.
+        let (mut packer, now) = (
+            std::mem::take(&mut self.packer),
+            self.storage.hub.now().wall,
+        );
+        let mut parcel = packer.begin(self.destination.me, from, now);
         let (mut next, mut missed) = (from, 0);
         while next < until && !parcel.is_full() {
-            match read_entry(&*self.storage, LogIndex(next)) {
-                Ok(Some(entry)) => parcel.push(entry),
+            let is_packed = |it: &Certificate| packer.push_part(&mut parcel, it);
+            match read_entry_unless(&*self.storage, LogIndex(next), is_packed) {
+                Ok(Some(entry)) => packer.push(&mut parcel, entry),
                 Ok(None) if self.jump == Some(next) || !self.is_jump(next) => {}
                 _ => missed += 1,
             }
@@ -265,14 +273,15 @@ impl Copying {
         }
 
         if !parcel.is_empty() {
-            self.put(parcel, from).await?;
+            self.put(parcel, from, now).await?;
         }
+        self.packer = packer;
         self.report(missed);
         self.advance(next);
         Ok(())
     }
 
-    async fn put(&mut self, parcel: Parcel, from: u64) -> Result<(), VaultError> {
+    async fn put(&mut self, parcel: Parcel, from: u64, now: Millis) -> Result<(), VaultError> {
         let Destination { vault, me } = &self.destination;
         let place = vault.place().await?;
         if self
@@ -282,9 +291,7 @@ impl Copying {
         {
             vault.check_is_mounted().await?;
         }
-        vault
-            .put(parcel, *me, from, self.storage.hub.now().wall)
-            .await?;
+        vault.put(parcel, *me, from, now).await?;
         self.mark(place);
         Ok(())
     }

@@ -91,7 +91,11 @@ impl Source {
         }
         for path in &self.parcels {
             let parcel = Parcel::from_bytes(fs::read(path)?);
-            each(parcel.entries().map(Result::ok).collect())?;
+            let mut splices = Vec::new();
+            each(parcel.entries(&mut splices).map(Result::ok).collect())?;
+            for splice in splices {
+                each(vec![splice.entry_beside(path)])?;
+            }
         }
         for path in &self.receipts {
             let entries = receipts(path).with_context(|| {

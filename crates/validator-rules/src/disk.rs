@@ -6,7 +6,9 @@ pub(crate) use private::FeedItem;
 pub use private::PrivateSnapshot;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Batch, Checkpoint, Digest, Entry, Network, Receipt, State, decode};
+use lantern_protocol::{
+    Batch, Certificate, Checkpoint, Digest, Entry, Network, Receipt, State, decode,
+};
 use lantern_safety::{Extension, LogIndex, Record};
 use std::sync::Arc;
 
@@ -162,10 +164,28 @@ pub fn read_entry(disk: &dyn Disk, index: LogIndex) -> Result<Option<Entry>, Gon
     read_entry_with(disk, index, |record| read_batch(disk, record))
 }
 
-/// The same, for a caller that may have the batch of an earlier record at hand.
+/// The same, but there is none if the record holds only a certificate, and that `suffices`. Its batch is then not read.
+pub fn read_entry_unless(
+    disk: &dyn Disk,
+    index: LogIndex,
+    suffices: impl FnOnce(&Certificate) -> bool,
+) -> Result<Option<Entry>, Gone> {
+    read(disk, index, suffices, |record| read_batch(disk, record))
+}
+
+/// As [`read_entry`], for a caller that may have the batch of an earlier record at hand.
 pub(super) fn read_entry_with(
     disk: &dyn Disk,
     index: LogIndex,
+    batch_in: impl FnOnce(LogIndex) -> Result<Arc<Batch>, Gone>,
+) -> Result<Option<Entry>, Gone> {
+    read(disk, index, |_| false, batch_in)
+}
+
+fn read(
+    disk: &dyn Disk,
+    index: LogIndex,
+    suffices: impl FnOnce(&Certificate) -> bool,
     batch_in: impl FnOnce(LogIndex) -> Result<Arc<Batch>, Gone>,
 ) -> Result<Option<Entry>, Gone> {
     let bytes = disk.record(index.0).ok_or(Gone)?;
@@ -174,9 +194,10 @@ pub(super) fn read_entry_with(
     }
 
     Ok(match decode(&bytes).map_err(|_| Gone)? {
-        Record::Certified(batch_record, certificate) => {
-            Some(Entry::Batch(batch_in(batch_record)?, certificate))
-        }
+        Record::Certified(batch_record, certificate) => match suffices(&certificate) {
+            true => None,
+            false => Some(Entry::Batch(batch_in(batch_record)?, certificate)),
+        },
         Record::Learnt(entry) | Record::Late(entry) => Some(Arc::unwrap_or_clone(entry)),
         Record::Extends(extension) => Some(read_extended(disk, index, *extension)?.0.into()),
         _ => None,

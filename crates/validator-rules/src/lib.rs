@@ -54,7 +54,7 @@ pub use caller::{Caller, Connection, Source};
 pub use continuity::{Continuity, RowVersions};
 pub use disk::{
     Disk, DiskPressure, PrivateSnapshot, Snapshot, Threads, VotingReserve, earlier_record_needed,
-    read_entry,
+    read_entry, read_entry_unless,
 };
 pub use enrolling::{
     end_of_log, farewell, hearers_needed, is_leaving_held, last_leaving, records_of_leaving,

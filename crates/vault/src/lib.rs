@@ -12,10 +12,14 @@
 mod address;
 mod listing;
 mod parcel;
+mod splice;
+mod splicer;
 mod transport;
 
 pub use address::VaultAddress;
 pub use parcel::Parcel;
+pub use splice::{Packer, Splice};
+pub use splicer::Splicer;
 
 use address::Place;
 use jiff::Timestamp;
@@ -185,7 +189,7 @@ impl Vault {
         now: Millis,
     ) -> Result<(), VaultError> {
         let folder = self.root.clone().join(Hour::of(now).0);
-        let name = folder.join(format!("{now}-{validator}-{first}"));
+        let name = folder.join(file_name(validator, first, now));
         self.store()
             .await?
             .put(&name, parcel.into_bytes().into())
@@ -230,6 +234,10 @@ impl std::fmt::Display for ParcelName {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.0.fmt(out)
     }
+}
+
+fn file_name(validator: ValidatorId, first: u64, now: Millis) -> String {
+    format!("{now}-{validator}-{first}")
 }
 
 /// Runs `work` on another thread, since a file system may hang.

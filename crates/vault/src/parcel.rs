@@ -6,12 +6,17 @@
 //!
 //! An entry is written as the log's `Learnt` record, whose layout is frozen. It refers to nothing outside itself, so damage
 //! to one entry's bytes spares the others. A length may be damaged too, so the reader then searches for the next entry.
+//!
+//! Version 2 may also hold [splices](Splice), each written in an entry's place after one byte that no record begins with.
+//! A parcel that has none is still of version 1.
 
+use crate::Splice;
 use lantern_protocol::{Entry, Invalid, decode, encode};
 use lantern_safety::Record;
 use std::sync::Arc;
 
 const HEADER: &[u8] = b"lantern parcel 1\n";
+const SPLICED_HEADER: &[u8] = b"lantern parcel 2\n";
 
 /// A third of a second of the full load. A bucket charges for each object, and a writer holds one in memory.
 const FULL_BYTES: usize = 8 << 20;
@@ -22,6 +27,9 @@ const SEARCH_BYTES: usize = 64 * FULL_BYTES;
 /// The first byte of a `Learnt` record, and how many kinds of entry the second can name.
 const LEARNT: u8 = 2;
 const KINDS: u8 = 3;
+
+/// The first byte of a splice.
+const SPLICE: u8 = 0xe5;
 
 /// Consecutive entries of one validator's log.
 pub struct Parcel(Vec<u8>);
@@ -38,14 +46,25 @@ impl Parcel {
 
     /// Whether a file that begins with `bytes` is a parcel.
     pub fn begins(bytes: &[u8]) -> bool {
-        bytes.starts_with(HEADER)
+        bytes.starts_with(HEADER) || bytes.starts_with(SPLICED_HEADER)
     }
 
-    /// Adds an entry. The parcel must not be full.
+    /// Adds an entry whole. The parcel must not be full.
     pub fn push(&mut self, entry: Entry) {
-        let bytes = encode(&Record::Learnt(Arc::new(entry)));
+        self.push_bytes(&entry_bytes(entry));
+    }
+
+    /// Returns where they begin.
+    pub(crate) fn push_bytes(&mut self, bytes: &[u8]) -> usize {
         self.0.extend((bytes.len() as u32).to_le_bytes());
         self.0.extend(bytes);
+        self.0.len() - bytes.len()
+    }
+
+    /// Returns where it begins.
+    pub(crate) fn push_splice(&mut self, splice: &Splice) -> usize {
+        self.0[..HEADER.len()].copy_from_slice(SPLICED_HEADER);
+        self.push_bytes(&encode(&(SPLICE, splice))) + 1
     }
 
     /// Whether it holds no entry.
@@ -58,9 +77,12 @@ impl Parcel {
         self.0.len() >= FULL_BYTES
     }
 
-    /// Its entries, which are not verified, with an error in place of what is malformed.
-    pub fn entries(&self) -> impl Iterator<Item = Result<Entry, Invalid>> {
-        let body = self.0.strip_prefix(HEADER);
+    /// Its whole entries, which are not verified, with an error in place of what is malformed. Its splices are added to `splices`.
+    pub fn entries(
+        &self,
+        splices: &mut Vec<Splice>,
+    ) -> impl Iterator<Item = Result<Entry, Invalid>> {
+        let body = (self.0.strip_prefix(HEADER)).or_else(|| self.0.strip_prefix(SPLICED_HEADER));
         let mut reader = Reader {
             rest: body.unwrap_or(&self.0),
             patience: SEARCH_BYTES,
@@ -69,7 +91,7 @@ impl Parcel {
         let header = body.is_none().then_some(Err(Invalid::Version));
         header
             .into_iter()
-            .chain(std::iter::from_fn(move || reader.next()))
+            .chain(std::iter::from_fn(move || reader.next(splices)))
     }
 
     /// As a vault stores it.
@@ -92,11 +114,15 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn next(&mut self) -> Option<Result<Entry, Invalid>> {
+    fn next(&mut self, splices: &mut Vec<Splice>) -> Option<Result<Entry, Invalid>> {
         while !self.rest.is_empty() {
-            if let Some(entry) = self.take_entry() {
+            if let Some(item) = self.take_item() {
                 self.is_lost = false;
-                return Some(Ok(entry));
+                match item {
+                    Item::Whole(entry) => return Some(Ok(entry)),
+                    Item::Splice(splice) => splices.push(splice),
+                }
+                continue;
             }
             self.rest = &self.rest[1..];
             if !std::mem::replace(&mut self.is_lost, true) {
@@ -106,19 +132,38 @@ impl Reader<'_> {
         None
     }
 
-    fn take_entry(&mut self) -> Option<Entry> {
+    fn take_item(&mut self) -> Option<Item> {
         let (bytes, after) = split_entry(self.rest)?;
         // Transfers can look like the start of an entry, but hardly like one that leads to another. Those keep half.
         let leads_on = after.is_empty() || split_entry(after).is_some();
         if self.patience < bytes.len() + if leads_on { 0 } else { SEARCH_BYTES / 2 } {
             return None;
         }
-        let Ok(Record::Learnt(entry)) = decode(bytes) else {
-            self.patience -= bytes.len();
-            return None;
+        let item = match bytes {
+            [SPLICE, splice @ ..] => decode(splice).ok().map(Item::Splice),
+            _ => entry_in(bytes).map(Item::Whole),
         };
-        self.rest = after;
-        Some(Arc::unwrap_or_clone(entry))
+        match item {
+            Some(_) => self.rest = after,
+            None => self.patience -= bytes.len(),
+        }
+        item
+    }
+}
+
+enum Item {
+    Whole(Entry),
+    Splice(Splice),
+}
+
+pub(crate) fn entry_bytes(entry: Entry) -> Vec<u8> {
+    encode(&Record::Learnt(Arc::new(entry)))
+}
+
+pub(crate) fn entry_in(bytes: &[u8]) -> Option<Entry> {
+    match decode(bytes) {
+        Ok(Record::Learnt(entry)) => Some(Arc::unwrap_or_clone(entry)),
+        _ => None,
     }
 }
 
@@ -126,7 +171,7 @@ impl Reader<'_> {
 fn split_entry(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (length, rest) = bytes.split_first_chunk()?;
     (rest.split_at_checked(u32::from_le_bytes(*length) as usize))
-        .filter(|(entry, _)| matches!(entry, [LEARNT, 0..KINDS, ..]))
+        .filter(|(entry, _)| matches!(entry, [LEARNT, 0..KINDS, ..] | [SPLICE, _, _, 0, 0, ..]))
 }
 
 #[cfg(test)]
@@ -153,7 +198,7 @@ fn a_bad_sector_anywhere_costs_only_the_entries_that_it_touches() {
     for (start, fill) in (0..parcel.0.len() - 512).zip([0, 0xff, 2].into_iter().cycle()) {
         let mut bytes = parcel.0.clone();
         bytes[start..start + 512].fill(fill);
-        let read = Vec::from_iter(Parcel::from_bytes(bytes).entries());
+        let read = Vec::from_iter(Parcel::from_bytes(bytes).entries(&mut Vec::new()));
         assert!(read.iter().any(Result::is_err));
         for (place, entry) in &places {
             let is_touched = place.start < start + 512 && start < place.end;
@@ -174,5 +219,5 @@ fn a_parcel_of_version_one_is_still_written_and_read() {
     parcel.push(entry.clone());
     assert_eq!(parcel.into_bytes(), bytes);
     let read = Parcel::from_bytes(bytes);
-    assert_eq!(Vec::from_iter(read.entries()), [Ok(entry)]);
+    assert_eq!(Vec::from_iter(read.entries(&mut Vec::new())), [Ok(entry)]);
 }

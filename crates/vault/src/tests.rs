@@ -5,6 +5,9 @@ use axum::{
     Router,
     http::{HeaderMap, StatusCode},
 };
+use lantern_protocol::{
+    Address, Batch, Certificate, Entry, InclusionBuilder, Receipt, Transfer, encode,
+};
 
 async fn vault_at(bucket: Router) -> Vault {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -79,4 +82,115 @@ async fn a_listing_is_followed_over_pages_but_not_for_ever() {
     let hours = vault_of_pages(150).await.hours().await;
     let refusal = hours.map(|hours| hours.len()).unwrap_err().to_string();
     assert!(refusal.contains("too long"), "{refusal}");
+}
+
+/// One sender's run of a thousand transfers.
+fn long_batch(issued: u64) -> Arc<Batch> {
+    let first = Transfer::opening(Address([1; 32]).lane(1), 5);
+    let run = (0..1_000).map(|nth| Transfer {
+        sequence: nth,
+        amount: 1 + issued + nth,
+        ..first
+    });
+    Arc::new(Batch::new(issued, run.collect(), Digest::default()).unwrap())
+}
+
+/// Z3603. Each parcel has one more part of each of five batches, and one longer receipt from each of five others.
+#[tokio::test]
+async fn parts_and_longer_receipts_take_little_room_and_are_read_back_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let address = VaultAddress::folder(folder.path());
+    let vault = Vault::open(&address, Digest::default(), Access::Write).unwrap();
+    let batches = Vec::from_iter((0..10).map(|nth| long_batch(10_000 * nth)));
+    let entry = |nth: usize, leaf| {
+        let (header, votes) = (batches[nth].header(), Vec::new());
+        let certificate = Certificate { header, votes };
+        if nth < 5 {
+            return Entry::Batch(batches[nth].clone(), certificate);
+        }
+        let inclusion = InclusionBuilder::new(&batches[nth]).inclusion(leaf);
+        Entry::from(Receipt {
+            inclusion,
+            certificate,
+        })
+    };
+    let entries = |round: u64| Vec::from_iter((0..10).map(|nth| entry(nth, 900 + round as usize)));
+
+    let (mut packer, mut sizes) = (Packer::default(), Vec::new());
+    for round in 0..100 {
+        // The last is in the next hour, whose folder must stand alone.
+        let now = 3_600_000 - 99 + round;
+        let mut parcel = packer.begin(7, round, now);
+        (entries(round).into_iter()).for_each(|entry| packer.push(&mut parcel, entry));
+        let bytes = parcel.into_bytes();
+        sizes.push(bytes.len());
+        let parcel = Parcel::from_bytes(bytes);
+        vault.put(parcel, 7, round, now).await.unwrap();
+    }
+    assert!(sizes[1..99].iter().all(|size| *size < sizes[0] / 10));
+    assert!(sizes[99] > sizes[0]);
+
+    let names = vault.parcels(&Hour::of(0)).await.unwrap();
+    assert_eq!(names.len(), 99);
+    for (round, name) in (0..).zip(&names) {
+        let (parcel, mut splices) = (vault.get(name).await.unwrap(), Vec::new());
+        let mut read = Vec::from_iter(parcel.entries(&mut splices).map(Result::unwrap));
+        let mut splicer = Splicer::new(&vault, name);
+        for splice in splices {
+            read.extend(splicer.entry(splice).await.unwrap());
+        }
+        assert!(read == entries(round), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_parcel_of_version_two_keeps_its_bytes_and_a_forged_one_reads_nothing_outside_its_hour() {
+    let folder = tempfile::tempdir().unwrap();
+    let address = VaultAddress::folder(folder.path());
+    let vault = Vault::open(&address, Digest::default(), Access::Write).unwrap();
+    let batch = long_batch(1);
+    let (header, votes) = (batch.header(), Vec::new());
+    let certificate = Certificate { header, votes };
+    let entry = Entry::Batch(batch, certificate.clone());
+    let mut packer = Packer::default();
+    let mut parcel = packer.begin(7, 0, 0);
+    packer.push(&mut parcel, entry.clone());
+    vault.put(parcel, 7, 0, 0).await.unwrap();
+
+    let tail = encode(&certificate);
+    let end = 21 + (parcel::entry_bytes(entry.clone()).len() - tail.len()) as u32;
+    let bytes = |name: &str, end: u32| {
+        let splice = encode(&(0xe5u8, 2u32, (1u8, name, 21u32, end), (0u8, &tail)));
+        [&b"lantern parcel 2\n"[..], &encode(&splice)].concat()
+    };
+    let mut parcel = packer.begin(7, 1, 1);
+    assert!(packer.push_part(&mut parcel, &certificate));
+    assert_eq!(parcel.into_bytes(), bytes("0-7-0", end));
+
+    let name = vault.parcels(&Hour::of(0)).await.unwrap().remove(0);
+    let read = async |bytes| {
+        let mut splices = Vec::new();
+        let parcel = Parcel::from_bytes(bytes);
+        for _ in 0..2 {
+            assert_eq!(parcel.entries(&mut splices).count(), 0);
+        }
+        let file = folder.path().join(name.to_string());
+        let beside = splices.remove(0).entry_beside(&file);
+        let mut splicer = Splicer::new(&vault, &name);
+        assert_eq!(
+            splicer.entry(splices.remove(0)).await.ok().flatten(),
+            beside
+        );
+        beside
+    };
+    assert_eq!(read(bytes("0-7-0", end)).await, Some(entry));
+    for (name, end) in [
+        ("../1970-01-01T00/0-7-0", end),
+        ("", end),
+        ("0-7-0", 0),
+        ("0-7-0", end - 1),
+        ("0-7-0", u32::MAX),
+    ] {
+        assert_eq!(read(bytes(name, end)).await, None, "{name} {end}");
+    }
 }

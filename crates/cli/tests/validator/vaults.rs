@@ -241,3 +241,41 @@ async fn receipts_that_a_checkpoint_skips_are_reported_at_once() {
     assert!(cluster.metric(3, "vault_missed_time_seconds").await > 0.0);
     assert_eq!(cluster.metric(0, "vault_missed_time_seconds").await, 0.0);
 }
+
+/// Z3603.
+#[tokio::test]
+async fn a_batch_that_is_certified_in_many_parts_is_copied_once() {
+    use crate::{cluster::key_file, wire::batch};
+    use lantern_protocol::{Certificate, Entry, Shortfall, Vote};
+    fn bytes_under(path: &Path) -> u64 {
+        match fs::read_dir(path) {
+            Ok(entries) => entries.flatten().map(|it| bytes_under(&it.path())).sum(),
+            Err(_) => fs::metadata(path).map_or(0, |it| it.len()),
+        }
+    }
+    let (cluster, folder) = with_a_vault().await;
+    fs::create_dir(&folder).unwrap();
+    let batch = batch(&cluster.run(1, 0..1_000, 1)).batch;
+    let (network, header) = (&cluster.folder.network, batch.header());
+    for accepted in (900..1_000).step_by(2) {
+        let shortfalls = vec![Shortfall { run: 0, accepted }];
+        let vote = |id| {
+            Vote::new(
+                network,
+                id,
+                &key_file(id).key(),
+                &header,
+                shortfalls.clone(),
+            )
+        };
+        let votes = [0, 1, 2].map(vote).into();
+        let entry = Entry::Batch(batch.clone(), Certificate { header, votes });
+        cluster.deliver(3, &entry).await;
+    }
+    cluster.pay(&ALL, &cluster.run(2, 0..2_000, 1)).await;
+    let is_copied = async || (bytes_under(&folder) > 3_000 * 90).then_some(());
+    eventually("copying", is_copied).await;
+    caught_up(&cluster).await;
+    let bytes = bytes_under(&folder);
+    assert!(bytes < 1_000_000, "fifty parts took {bytes} bytes");
+}

@@ -2,8 +2,8 @@
 
 use crate::{indexer::Indexer, world::World};
 use lantern_indexer::{Database, VaultAddress};
-use lantern_protocol::{Certificate, Entry, Millis, history::IndexerStatus};
-use lantern_vault::{Access, Parcel, Vault};
+use lantern_protocol::{Certificate, Entry, Millis, Shortfall, history::IndexerStatus};
+use lantern_vault::{Access, Packer, Parcel, Vault};
 use std::{fs, path::PathBuf, time::SystemTime};
 
 /// An indexer has proved 25 transfers, and is down while five entries come and are pruned. Returns those.
@@ -146,4 +146,38 @@ async fn a_parcel_that_reaches_an_old_hour_late_is_read() {
     put(&world, &missed[2..], 2, long_ago).await;
     assert_lacks(&indexer, 0).await;
     indexer.assert_exact(&world).await;
+}
+
+/// Z3603.
+#[tokio::test]
+async fn a_batch_that_was_certified_in_parts_is_filled_from_parcels_that_hold_it_once() {
+    let world = World::new().await;
+    let indexer = Indexer::start(&world);
+    world.pay(25);
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+    let database = indexer.crash().await;
+
+    fs::create_dir_all(folder(&world)).unwrap();
+    let address = VaultAddress::folder(folder(&world));
+    let vault = Vault::open(&address, world.network.id(), Access::Write).unwrap();
+    let run = Vec::from_iter((0..65).map(|_| world.transfer(0, 1, 1)));
+    let (mut packer, time) = (Packer::default(), now());
+    let parts = [20, 40].map(|accepted| vec![Shortfall { run: 0, accepted }]);
+    for (first, shortfalls) in (0..).zip(parts.into_iter().chain([Vec::new()])) {
+        let entry = world.certify(run.clone(), crate::world::ISSUED, &shortfalls);
+        let mut parcel = packer.begin(0, first, time);
+        packer.push(&mut parcel, entry.clone());
+        assert_eq!(
+            parcel.entries(&mut Vec::new()).count(),
+            usize::from(first == 0)
+        );
+        vault.put(parcel, 0, first, time).await.unwrap();
+        if shortfalls.is_empty() {
+            world.publish(entry);
+        }
+    }
+    world.prune();
+    world.pay(8);
+    assert_lacks(&with_the_vault(&world, database), 0).await;
 }

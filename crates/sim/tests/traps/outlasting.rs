@@ -190,6 +190,7 @@ fn a_damaged_chunk_does_not_let_in_a_checkpoint_that_reverses_a_payment() {
     let certificate = other.collect(&batch, ALL, &[]);
     let entry = lantern_protocol::Entry::Batch(batch.batch, certificate);
     other.deliver(0, entry).unwrap();
+    other.run(TURN);
     prune(&mut other, ALL, 1);
 
     let mut cluster = honest_cluster();

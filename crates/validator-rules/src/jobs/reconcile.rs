@@ -118,7 +118,7 @@ impl Reconciler {
         }
 
         if let Some((_, from)) = self.private.take() {
-            self.unread = from.0..self.unread.end.max(from.0);
+            self.unread.start = from.0.min(self.unread.end);
             self.unproved = None;
         }
         if self
