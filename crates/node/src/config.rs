@@ -2,10 +2,12 @@
 
 use crate::machine::{LEAST_DISK_BUDGET_MIB, default_disk_budget_mib};
 use lantern_net::{FileError, read_toml, resolve_paths, write_toml};
-use lantern_protocol::{Address, Backend};
+use lantern_protocol::{Address, Backend, ValidatorId};
+use lantern_validator_rules::Defences;
 use lantern_vault::VaultAddress;
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeSet,
     net::{Ipv4Addr, SocketAddr},
     num::{NonZeroU16, NonZeroU32},
     path::{Path, PathBuf},
@@ -48,6 +50,13 @@ pub struct Config {
     /// it on only if no more cores can be had: `journal/decisions/safe-defaults.md`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub vouches_from: Vec<Address>,
+    /// How many entries a second callers may have it log, beyond what listed gateways had certified themselves.
+    #[serde(skip_serializing_if = "is_usual_rate")]
+    pub deliveries_per_s: NonZeroU16,
+    /// The seats from which it takes no entry, `f` at most. That ends their attack on checkpoints. It is empty since only an
+    /// operator can tell who attacks. Fill it when `lantern status --checkpoints` names some: `journal/decisions/small-proofs.md`.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub shun: BTreeSet<ValidatorId>,
     /// The most connections from strangers at once.
     pub max_strangers: NonZeroU16,
     /// How many threads move bytes. By default, one for every twelve cores, and at most four.
@@ -79,11 +88,18 @@ impl Default for Config {
             signatures: Backend::Conservative,
             gateways: Vec::new(),
             vouches_from: Vec::new(),
+            deliveries_per_s: Defences::default().deliveries_per_s,
+            shun: BTreeSet::new(),
             max_strangers: const { NonZeroU16::new(256).unwrap() },
             io_threads: None,
             verify_threads: None,
         }
     }
+}
+
+/// An older build refuses a file that has the setting.
+fn is_usual_rate(rate: &NonZeroU16) -> bool {
+    *rate == Defences::default().deliveries_per_s
 }
 
 /// How many cores this thread may use now.

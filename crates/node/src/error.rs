@@ -17,6 +17,8 @@ pub enum Error {
     Vault(#[from] lantern_vault::VaultError),
     #[error("the key {0} is not in this network's committee")]
     NotInCommittee(Address),
+    #[error("{0}")]
+    Defences(String),
     #[error("{} does not hold the whole genesis state; copy the network folder again", .0.display())]
     GenesisState(PathBuf),
     #[error("this store is an archive, and these settings would prune it; set `archive = true`, or else rename {} to {}", .0.display(), .1)]

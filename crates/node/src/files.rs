@@ -52,6 +52,7 @@ impl Files {
             .committee()
             .validator(&key.address())
             .ok_or(Error::NotInCommittee(key.address()))?;
+        crate::defences::check(config, &network, me)?;
         let setup = Setup {
             folder: config.store.clone(),
             owner: Digest::of(&[&network.id().0, &key.address().0]),

@@ -3,6 +3,7 @@
 use crate::{Config, Error, files::Files, hub::Hub};
 use lantern_net::{Dialer, Hangups, NetworkFolder};
 use lantern_protocol::ValidatorId;
+use lantern_validator_rules::Defences;
 use std::{path::PathBuf, sync::Arc};
 
 /// The settings that may change. Read them from [`Hub::live`], since [`Hub::config`] has those of the start.
@@ -10,12 +11,17 @@ use std::{path::PathBuf, sync::Arc};
 pub(crate) struct Live {
     /// The disk budget in bytes. An archive ignores it.
     pub budget: u64,
+    pub defences: Defences,
 }
 
 impl Live {
     pub fn of(config: &Config) -> Self {
         Self {
             budget: u64::from(config.disk_budget_mib.get()) << 20,
+            defences: Defences {
+                deliveries_per_s: config.deliveries_per_s,
+                shunned: config.shun.clone(),
+            },
         }
     }
 }
@@ -33,16 +39,20 @@ pub(crate) fn follow(
     let seats: Vec<(ValidatorId, Dialer)> = others.map(dial).collect();
     let dialers = seats.iter().map(|(_, dialer)| dialer.clone()).collect();
 
-    let hub = hub.clone();
+    let (hub, me) = (hub.clone(), identity.me);
     let reload = move || -> Result<(), Error> {
-        let live = Live::of(&Config::load(&path)?);
+        let config = Config::load(&path)?;
+        crate::defences::check(&config, &hub.network, me)?;
         let peers = NetworkFolder::reload(&hub.config.network, &hub.network)?;
         for (peer, dialer) in &seats {
             dialer.move_to(&peers.validators[usize::from(*peer)]);
         }
-        hub.live.send_replace(live);
+        hub.live.send_replace(Live::of(&config));
         Ok(())
     };
-    tokio::spawn(hangups.reload("the disk budget and validators' addresses", reload));
+    tokio::spawn(hangups.reload(
+        "the disk budget, the defences and validators' addresses",
+        reload,
+    ));
     dialers
 }

@@ -2,8 +2,8 @@
 //! not matter who brings one.
 
 use crate::{
-    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Statement, Transfer,
-    Verify, crypto::tag, encode, verify::require,
+    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Slot, Statement,
+    Transfer, Verify, crypto::tag, encode, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -185,13 +185,16 @@ pub enum Listing {
     /// By its certified set. A follower that has already settled those transfers, under another
     /// certificate, can then see that it need not fetch the entry.
     CertifiedSet(CertifiedSet),
+    /// A receipt, by its id and the last slot that it proves. A follower that has settled that slot need not fetch it. Nothing
+    /// binds the two together, so that holds only for the feed that lists them. This came with version 6 of the wire.
+    Receipt(EntryId, Slot),
 }
 
 impl Listing {
     /// The entry's id.
     pub fn id(&self) -> EntryId {
         match self {
-            Self::Id(id) => *id,
+            Self::Id(id) | Self::Receipt(id, _) => *id,
             Self::CertifiedSet(certified_set) => certified_set.id(),
         }
     }
@@ -235,13 +238,15 @@ impl Entry {
 
     /// The same, for a caller that has worked out what is [`certified`](Self::certified).
     pub fn listing_from(&self, certified: &[Range<usize>]) -> Listing {
-        let what = match self {
+        match self {
             Self::Batch(batch, _) => {
-                return Listing::CertifiedSet(CertifiedSet::new(batch.header(), certified));
+                Listing::CertifiedSet(CertifiedSet::new(batch.header(), certified))
             }
-            Self::Receipt(run) => encode(&(1u8, &run.transfers)),
-        };
-        Listing::Id(Digest::of(&[tag::ENTRY, &what]))
+            Self::Receipt(run) => Listing::Receipt(
+                Digest::of(&[tag::ENTRY, &encode(&(1u8, &run.transfers))]),
+                run.receipt.transfer().slot(),
+            ),
+        }
     }
 
     /// The transfers that it carries, certified or not.

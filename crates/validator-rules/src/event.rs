@@ -41,7 +41,7 @@ pub enum Event {
     Unfetched,
     /// A peer did not send the entries or blobs that it had listed.
     Stalled,
-    /// It dropped a certificate, to be fetched later, because too much is parked or its disk is full.
+    /// It dropped a certificate, to be fetched later, because too much is parked or its disk is full, or its caller is metered or shunned.
     Shed,
     /// It sent a relayed message through a gateway.
     Relayed,

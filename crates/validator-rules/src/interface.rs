@@ -11,7 +11,7 @@ use super::{
     disk::{DiskPressure, VotingReserve},
     event::Event,
     jobs::{Done, Job},
-    replica::Located,
+    replica::{Defences, Located},
 };
 use lantern_protocol::{
     Millis, Roster, ValidatorId, Verified,
@@ -64,6 +64,8 @@ pub enum Input {
     Located(Located),
     /// The operator now approves this draft of a roster, or none. A new validator approves none.
     Approved(Option<Verified<Roster>>),
+    /// The operator's settings have changed. A new validator has the defaults.
+    Defences(Defences),
     /// A job ended.
     Done(Done),
     /// Time passed.

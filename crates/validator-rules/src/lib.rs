@@ -68,7 +68,7 @@ pub use lantern_core::Time;
 pub use lantern_safety::{
     Extension, Locator, Lock, LogIndex, Record, RecoveryState, anchor, reports_needed,
 };
-pub use replica::Located;
+pub use replica::{Defences, Located};
 pub use restore::{Damaged, Identity, Restore, UNKNOWN_RECEIPTS};
 pub use standing::{Bar, Standing};
 pub use tuning::{
@@ -187,6 +187,7 @@ impl Machine for Validator {
             Input::Linked(peers) => self.net.set_linked(peers),
             Input::Located(located) => self.replica.expect(located),
             Input::Approved(draft) => self.rostering.approve(draft.map(|it| it.into_inner())),
+            Input::Defences(defences) => self.replica.set_defences(defences),
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
         }
@@ -537,6 +538,11 @@ impl Validator {
     /// For how long a checkpoint has been due, while it voted.
     pub fn checkpoint_due_for(&self) -> lantern_protocol::Millis {
         self.checkpoints.due_for(&self.replica).0
+    }
+
+    /// What it has seen of each peer.
+    pub fn conduct(&self) -> lantern_protocol::wire::Conduct {
+        (self.replica).conduct(self.checkpoints.due_for(&self.replica))
     }
 
     /// What finds a batch's accounts, for [`Input::Located`].

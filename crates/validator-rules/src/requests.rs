@@ -13,7 +13,7 @@ use crate::{
 };
 use lantern_protocol::{
     Lineup, Occasion, Question, Read, Slot, ValidatorId,
-    wire::{ASK_SPELL, ASK_TENURES, Phase, Purpose, Reply, Request, RequestError},
+    wire::{ASK_CONDUCT, ASK_SPELL, ASK_TENURES, Phase, Purpose, Reply, Request, RequestError},
 };
 use lantern_safety::{Fence, WallTime};
 
@@ -216,6 +216,10 @@ impl Validator {
             Request::Blob(ASK_TENURES) if peer.is_some() => {
                 let tenures = replica.safety().tenures(peer.expect("it is a peer"));
                 net.reply(replica, to, Reply::Tenures(tenures));
+            }
+            Request::Blob(ASK_CONDUCT) => {
+                let reply = Reply::Blob(lantern_protocol::encode(&self.conduct()));
+                self.net.reply_at_once(&self.replica, to, reply);
             }
             Request::Blob(name) => {
                 net.start_job_at_once(replica, Job::lookup(to, Lookup::Blob(name)))

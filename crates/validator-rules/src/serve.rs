@@ -14,7 +14,7 @@ use super::{
     replica::{Finding, Replica, candidates},
 };
 use lantern_protocol::{
-    Account, Address, Digest, EntryId, Lane, Lineup, Position, Slot,
+    Account, Address, Digest, EntryId, Lane, Lineup, Listing, Position, Slot,
     wire::{AccountInfo, LanesInfo, MAX_PAGE, Page, Reply, RequestError, Unseen},
 };
 use lantern_safety::LogIndex;
@@ -211,7 +211,7 @@ pub(super) fn on_scan(
 /// Lists the feed from a peer's `cursor`. `their_transfers` is the size of that peer's checkpoint.
 ///
 /// A page lists only what is durable, so a position never changes its meaning, and the page need not wait for a sync.
-fn page(replica: &mut Replica, asker: Source, cursor: Position, their_transfers: u64) -> Page {
+fn page(replica: &mut Replica, to: Return, cursor: Position, their_transfers: u64) -> Page {
     let feed = replica.feed();
     let end = replica.safety().synced_position();
     let is_ours = cursor.incarnation == end.incarnation && cursor <= end;
@@ -219,7 +219,7 @@ fn page(replica: &mut Replica, asker: Source, cursor: Position, their_transfers:
     let mut from = cursor.max(feed.index_covered_by(their_transfers));
 
     // An indexer exports only the stretch that it skipped, so it would never get receipts that an archive fetched later.
-    let with_late = !matches!(asker, Source::Validator(_));
+    let with_late = !matches!(to.source, Source::Validator(_));
     if with_late {
         // Another checkpoint of the same size may have covered them since.
         from = feed.first_late(cursor, from).unwrap_or(from);
@@ -244,7 +244,20 @@ fn page(replica: &mut Replica, asker: Source, cursor: Position, their_transfers:
     }
 
     let most = if needs > their_transfers { 0 } else { MAX_PAGE };
-    let (entries, next) = feed.page(from, LogIndex(end.index), most, with_late);
+    let (mut entries, next) = feed.page(from, LogIndex(end.index), most, with_late);
+
+    // A relay's link says nothing of its author's build. But no older build runs version 2 of the rules.
+    let reads_slots = match to.relayed {
+        Some(_) => replica.safety().has_lineups(),
+        None => to.version >= 6,
+    };
+    if !reads_slots {
+        for (_, listing) in &mut entries {
+            if let Listing::Receipt(id, _) = *listing {
+                *listing = Listing::Id(id);
+            }
+        }
+    }
     Page {
         entries,
         until: Position {

@@ -285,6 +285,27 @@ pub mod follow {
     pub const SAVE_CURSORS_INTERVAL: Duration = Duration(5_000);
 }
 
+/// What callers bring unasked.
+pub mod deliveries {
+    use super::Duration;
+    use std::num::NonZeroU16;
+
+    /// The default of `deliveries_per_s`. Few receipts are news, since validators finish most transfers within a second.
+    pub const PER_SECOND: NonZeroU16 = NonZeroU16::new(256).unwrap();
+
+    /// So long a time's worth may come at once.
+    pub const BURST: Duration = Duration(8_000);
+
+    /// A large entry counts once more for each so many bytes. A usual receipt among 100 validators has a third of this.
+    pub const BYTES_PER_DELIVERY: u64 = 16 << 10;
+}
+
+/// Seeing who withholds votes.
+pub mod conduct {
+    /// How many transfers a collector remembers that it failed to finish. They take about 20 MB among 100 validators.
+    pub const MAX_UNFINISHED: usize = 1 << 16;
+}
+
 /// Finishing stuck transfers.
 pub mod finish {
     use super::Duration;

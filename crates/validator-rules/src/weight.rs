@@ -1,7 +1,7 @@
 //! Estimates of the size of records and entries. Checkpoints fall due by these, and memory is limited by them.
 
 use lantern_core::certificate_weight;
-use lantern_protocol::Entry;
+use lantern_protocol::{Certificate, Entry, Transfer};
 use lantern_safety::{Lock, Record, Settled};
 
 /// Roughly how many bytes a record takes.
@@ -46,6 +46,14 @@ pub(super) fn repeats_weight(settled: &Settled) -> u64 {
     16 * (u64::from(certified) - settled.applied.len() as u64)
 }
 
+/// What a receipt takes beside its certificate and its run.
+const RECEIPT_BYTES: usize = 600;
+
+/// About the [`entry_weight`] of a receipt that is not yet made, for a run of so many `transfers`.
+pub(super) fn receipt_weight(certificate: &Certificate, transfers: usize) -> usize {
+    certificate_weight(certificate) + RECEIPT_BYTES + 2 * transfers * size_of::<Transfer>()
+}
+
 /// Roughly how many bytes an entry takes, on disk or in memory.
 pub fn entry_weight(entry: &Entry) -> usize {
     let proof = match entry {
@@ -54,7 +62,7 @@ pub fn entry_weight(entry: &Entry) -> usize {
             let receipt = run.receipt();
             let inclusion = &receipt.inclusion;
             let run = size_of_val(&*inclusion.earlier) + size_of_val(&*inclusion.first_path);
-            certificate_weight(&receipt.certificate) + run + 600
+            certificate_weight(&receipt.certificate) + run + RECEIPT_BYTES
         }
     };
     size_of_val(entry.transfers()) + proof

@@ -59,8 +59,12 @@ fn falsify(mouth: &mut Mouth, page: &mut Page) {
         }
         6 => {
             for (_, listing) in &mut page.entries {
-                if let Listing::CertifiedSet(certified_set) = listing {
-                    certified_set.left_out.0.push(mouth.dice.below(8) as u64);
+                match listing {
+                    Listing::CertifiedSet(certified_set) => {
+                        certified_set.left_out.0.push(mouth.dice.below(8) as u64)
+                    }
+                    Listing::Receipt(_, last) => last.sequence = last.sequence.saturating_sub(1),
+                    Listing::Id(_) => {}
                 }
             }
         }

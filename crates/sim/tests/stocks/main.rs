@@ -2,12 +2,14 @@
 //!
 //! The liars vote for nothing and sign no state, so a checkpoint takes every honest validator. Turns are the usual 30 s.
 //!
-//! Those with many batches succeed. That is bug L2: see `journal/bugs/L2-spoiled-turns.md`.
+//! A liar with a stock of receipts succeeds until it is shunned. That is bug L2: see `journal/bugs/L2-spoiled-turns.md`.
+
+mod bursts;
 
 use lantern_protocol::{
     Batch, Certificate, Digest, Entry, EntryId, Listing, MAX_BATCH, Millis, Parameters, Position,
     Shortfall, SignedTransfer, Transfer, ValidatorId, Vote,
-    wire::{Page, Reply, ReplyFrame, Request, RequestFrame},
+    wire::{MAX_PAGE, Page, Reply, ReplyFrame, Request, RequestFrame},
 };
 use lantern_sim::{Cluster, Conditions, Founding};
 use lantern_validator_rules::{Effect, Event, Input, Machine, Time, Validator};
@@ -64,7 +66,7 @@ impl Machine for Feeder {
                 let listed = (first..).zip(feed.listed.iter().cloned());
                 let entries: Vec<_> = listed
                     .skip(from.index.saturating_sub(first) as usize)
-                    .take(128)
+                    .take(MAX_PAGE)
                     .collect();
                 let index = from.index.max(first) + entries.len() as u64;
                 Reply::Page(Box::new(Page {
@@ -77,7 +79,13 @@ impl Machine for Feeder {
             }
             Request::Fetch(ids) => {
                 let held = ids.iter().filter_map(|id| feed.unsent.get(id).cloned());
-                Reply::Entries(held.take(4).collect())
+                let mut room = 4 * MAX_BATCH;
+                let fits = |entry: &Entry| {
+                    let had_room = room > 0;
+                    room = room.saturating_sub(entry.transfers().len().next_power_of_two());
+                    had_room
+                };
+                Reply::Entries(held.take_while(fits).collect())
             }
             _ => return,
         };
@@ -106,6 +114,10 @@ struct Scene {
 
 impl Scene {
     fn new(validators: usize) -> Self {
+        Self::with_liars(validators, (validators - 1) / 3)
+    }
+
+    fn with_liars(validators: usize, liars: usize) -> Self {
         let parameters = Parameters {
             checkpoint_turn_ms: TURN,
             checkpoint_bytes: 1_000,
@@ -118,8 +130,8 @@ impl Scene {
         let mut cluster = Cluster::stopped(founding, Conditions::default(), 0).started();
         cluster.conditions.tick = 50;
 
-        let quorum = cluster.founding.network.quorum() as ValidatorId;
-        let (honest, liars): (Vec<_>, Vec<_>) = cluster.validators().partition(|id| *id < quorum);
+        let is_honest = |id: &ValidatorId| usize::from(*id) < validators - liars;
+        let (honest, liars): (Vec<_>, Vec<_>) = cluster.validators().partition(is_honest);
         let feeds = Feeds::default();
         for &me in &liars {
             let feeds = feeds.clone();
@@ -243,13 +255,17 @@ impl Scene {
         }
     }
 
-    /// An honest signer that is not the next to propose.
-    fn signer(&self) -> ValidatorId {
+    /// The first honest validator that may propose in the next turn.
+    fn proposer(&self) -> Option<ValidatorId> {
         let turn = self.wall().next_multiple_of(TURN);
         let proposers = (0..3).map(|at| self.cluster.founding.network.proposer(turn + at * 1_000));
         let mut proposers = proposers.map(|proposer| proposer.unwrap().0);
-        let proposer = proposers.find(|id| self.honest.contains(id));
-        self.honest[usize::from(proposer == Some(self.honest[0]))]
+        proposers.find(|id| self.honest.contains(id))
+    }
+
+    /// An honest signer that is not the next to propose.
+    fn signer(&self) -> ValidatorId {
+        self.honest[usize::from(self.proposer() == Some(self.honest[0]))]
     }
 
     fn wall(&self) -> Millis {
@@ -340,7 +356,6 @@ fn deliver_padded_batches(scene: Scene) {
 
 /// Bug L2. Shortly before each cut, the liar has a feed of padded batches for one signer.
 #[test]
-#[should_panic(expected = "no checkpoint in 6 turns")]
 fn a_liars_feed_of_padded_batches_stops_no_checkpoints() {
     let _stage = take_the_stage();
     feed_padded_batches(Scene::new(4));
@@ -377,7 +392,6 @@ fn show_fresh_votes_in_parts(mut scene: Scene) {
 
 /// Bug L2.
 #[test]
-#[should_panic(expected = "no checkpoint in 6 turns")]
 fn padded_batches_stop_no_checkpoints() {
     let _stage = take_the_stage();
     deliver_padded_batches(Scene::new(4));

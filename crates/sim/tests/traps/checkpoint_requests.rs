@@ -24,7 +24,7 @@ fn certified(cluster: &mut Cluster, batch: &SignedBatch) -> Entry {
     Entry::Batch(batch.batch.clone(), cluster.collect(batch, ALL, &[]))
 }
 
-/// A sender has each payment certified twice: alone, and in a batch that is padded with unfunded transfers. It
+/// A sender has each payment certified twice: alone, and in a batch that is padded with its own earlier transfers. It
 /// delivers the padded batch to two validators, and the small one to the other two. No validator lies.
 #[test]
 fn a_sender_cannot_fill_some_logs_while_the_others_see_no_need_for_a_checkpoint() {
@@ -37,21 +37,28 @@ fn a_sender_cannot_fill_some_logs_while_the_others_see_no_need_for_a_checkpoint(
         checkpoint_bytes: CHECKPOINT_BYTES as u64,
         ..Default::default()
     };
-    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0], parameters));
-    let padding: Vec<_> = (0..1_000)
-        .map(|sequence| cluster.founding.transfer(RIVAL, sequence, SHOP, 1))
+    let mut cluster = Cluster::new(Founding::new(4, &[1_000, 100, 0, 0], parameters));
+    let mut run: Vec<_> = (0..500)
+        .map(|sequence| cluster.founding.transfer(ALICE, sequence, ALICE, 1))
         .collect();
+    let batch = cluster.batch(&run);
+    let certificate = cluster.collect(&batch, ALL, &[]);
+    cluster.tell(cluster.client(), 0..4, Request::Certify(certificate));
+    cluster.run(10);
 
     while log_bytes(&cluster, 0) < BUDGET * 15 / 16 {
         let next = cluster.account(0, ALICE).next;
         let payment = cluster.founding.transfer(ALICE, next, ALICE, 1);
+        run.push(payment);
         let small = cluster.batch(&[payment]);
-        let padded = cluster.batch(&[&padding[..], &[payment]].concat());
+        let padded = cluster.batch(&run);
         let [small, padded] = [small, padded].map(|batch| certified(&mut cluster, &batch));
         for (validator, entry) in [(0, &padded), (1, &padded), (2, &small), (3, &small)] {
             cluster.deliver(validator, entry.clone()).unwrap();
         }
     }
+
+    assert!(log_bytes(&cluster, 2) < CHECKPOINT_BYTES / 2);
 
     // The sender goes away. Two validators are near their budgets, so there is no quorum until they prune.
     for validator in [0, 1] {

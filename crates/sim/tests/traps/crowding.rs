@@ -8,14 +8,15 @@ use lantern_protocol::{
     wire::{Reply, Request},
 };
 
-/// The room for parked entries. A padded batch takes a tenth of it.
+/// The room for parked entries. A batch takes a tenth of it.
 const ROOM: usize = 1 << 20;
-const PADDING: u64 = 1_000;
+const RUN: u64 = 1_000;
 
-/// Validator 2 has missed Alice's first transfer, and cannot fetch it. Returns her next forty, each certified in a
-/// batch that is padded with transfers that nobody accepts.
+/// Validator 2 has missed Alice's first run, and cannot fetch it. Returns her next forty, each certified in a batch.
 fn a_victim_and_entries_that_it_must_park() -> (Cluster, Vec<Entry>) {
-    let mut cluster = cluster();
+    let parameters = founding_of_four().network.parameters().clone();
+    let founding = Founding::new(4, &[RUN, 100, 0, 0], parameters);
+    let mut cluster = with_the_liar(Cluster::new(founding));
     cluster.conditions.parked_bytes = Some(ROOM);
     cluster.crash(2);
     cluster.start(2);
@@ -29,13 +30,10 @@ fn a_victim_and_entries_that_it_must_park() -> (Cluster, Vec<Entry>) {
         cluster.cut(LIAR, peer);
     }
 
-    let padding: Vec<_> = (1..=PADDING)
-        .map(|at| cluster.founding.transfer(RIVAL, at, RIVAL, 1))
-        .collect();
     let mut entries = Vec::new();
-    for sequence in 0..=40 {
-        let payment = [cluster.founding.transfer(ALICE, sequence, ALICE, 1)];
-        let batch = cluster.batch(&[&padding[..], &payment].concat());
+    for nth in 0..=40 {
+        let pay = |at| cluster.founding.transfer(ALICE, nth * RUN + at, ALICE, 1);
+        let batch = cluster.batch(&Vec::from_iter((0..RUN).map(pay)));
         let entry = Entry::Batch(
             batch.batch.clone(),
             cluster.collect(&batch, &[0, 1], &[LIAR]),
@@ -72,7 +70,7 @@ fn a_stranger_cannot_fill_the_room_for_parked_batches() {
     the_victim_settles_a_gateways_certificate(&mut cluster);
 
     cluster.heal();
-    assert!(cluster.run_until(10_000, |cluster| cluster.account(2, ALICE).next == 41));
+    assert!(cluster.run_until(10_000, |cluster| cluster.account(2, ALICE).next == 41 * RUN));
 }
 
 #[test]

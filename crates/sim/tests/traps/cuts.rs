@@ -393,7 +393,7 @@ fn long_outlines_block_no_read() {
 fn read_after_padding(large: u64, others: &[ValidatorId]) -> Millis {
     let mut cluster = Cluster::new(Founding::new(
         10,
-        &[100, 100, 0, 0, 0, 0],
+        &[10_000, 100, 0, 0, 0, 0],
         Parameters::default(),
     ));
     let honest = [0, 1, 2, 3, 4, 5, 6];
@@ -403,17 +403,19 @@ fn read_after_padding(large: u64, others: &[ValidatorId]) -> Millis {
         cluster.crash(liar);
     }
 
-    let padding = [4, 5]
-        .map(|wallet| run_of(&cluster, wallet, 1..MAX_RUN as u64))
-        .concat();
-    let sources = others
-        .iter()
-        .map(|&id| (id, &padding[..1]))
-        .chain((0..large).map(|_| (0, &padding[..])));
-    for ((source, padding), sequence) in sources.zip(0..) {
-        let payment = [cluster.founding.transfer(ALICE, sequence, SHOP, 1)];
-        let [padded, plain] =
-            [padding, &[]].map(|extra| cluster.batch(&[extra, &payment].concat()));
+    // Half of the padding is the payment's own run, so that its receipt is no smaller a proof.
+    const EARLIER: usize = MAX_RUN - 1;
+    let run = run_of(&cluster, ALICE, 0..MAX_RUN as u64 + 100);
+    let earlier = cluster.batch(&run[..EARLIER]);
+    let earlier = cluster.collect(&earlier, &honest, &[]);
+    cluster.tell(cluster.client(), honest, Request::Certify(earlier));
+    cluster.run(10);
+
+    let padding = run_of(&cluster, 4, 1..MAX_RUN as u64);
+    let sources = (others.iter().map(|&id| (id, 1))).chain((0..large).map(|_| (0, EARLIER)));
+    for ((source, length), last) in sources.zip(EARLIER..) {
+        let padded = cluster.batch(&[&padding[..length], &run[last - length..=last]].concat());
+        let plain = cluster.batch(&run[last..=last]);
         let [padded, plain] = [
             cluster.collect(&padded, &honest[..4], &liars),
             cluster.collect(&plain, &honest, &[]),

@@ -3,29 +3,41 @@
 
 use super::*;
 use lantern_protocol::{
-    Certificate, Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request,
+    Batch, Certificate, Digest, Entry, MAX_RUN, Millis, Shortfall, Transfer, Vote, wire::Request,
 };
+use std::{ops::Range, sync::Arc};
 
 /// Two wallets that have no money, whose transfers pad a batch to the largest size.
 const PADDERS: [usize; 2] = [4, 5];
 
-fn padding(cluster: &Cluster) -> Vec<SignedTransfer> {
-    let run = |wallet| {
-        (1..MAX_RUN as u64).map(move |at| cluster.founding.transfer(wallet, at, wallet, 1))
+/// How many transfers Alice has made before. They pad her payments too, so that a receipt is no smaller a proof.
+const EARLIER: u64 = MAX_RUN as u64 - 1;
+
+/// A batch with a run of payments to the shop from each wallet.
+fn batch_of(cluster: &Cluster, runs: &[(usize, Range<u64>)]) -> Arc<Batch> {
+    let run = |(wallet, sequences): &(usize, Range<u64>)| {
+        let first = cluster.founding.transfer(*wallet, 0, SHOP, 1).transfer;
+        (sequences.clone()).map(move |sequence| Transfer { sequence, ..first })
     };
-    PADDERS.into_iter().flat_map(run).collect()
+    let mut transfers: Vec<_> = runs.iter().flat_map(run).collect();
+    transfers.sort_by_key(Transfer::slot);
+    Arc::new(Batch::new(1, transfers, Digest::default()).unwrap())
+}
+
+fn settle_earlier(cluster: &mut Cluster, to: impl IntoIterator<Item = ValidatorId>) {
+    let batch = batch_of(cluster, &[(ALICE, 0..EARLIER)]);
+    deliver(cluster, to, certified(cluster, &batch, |_, length| length));
 }
 
 /// An entry for `batch`, as if a quorum had accepted so much of each run. Collecting real votes would only take longer.
 fn certified(
     cluster: &Cluster,
-    batch: &SignedBatch,
+    batch: &Arc<Batch>,
     accepted: impl Fn(usize, usize) -> usize,
 ) -> Entry {
     let Founding { network, keys, .. } = &*cluster.founding;
-    let header = batch.batch.header();
+    let header = batch.header();
     let runs = batch
-        .batch
         .runs()
         .enumerate()
         .filter(|(run, leaves)| accepted(*run, leaves.len()) < leaves.len());
@@ -40,20 +52,16 @@ fn certified(
     let votes = voters
         .map(|id| Vote::new(network, id, &keys[usize::from(id)], &header, short.clone()))
         .collect();
-    Entry::Batch(batch.batch.clone(), Certificate { header, votes })
+    Entry::Batch(batch.clone(), Certificate { header, votes })
 }
 
-/// Two entries for Alice's payment with this `sequence`: a plain one, and one with `padding`.
-fn plain_and_padded(cluster: &Cluster, sequence: u64, padding: &[SignedTransfer]) -> [Entry; 2] {
-    let payment = [cluster.founding.transfer(ALICE, sequence, SHOP, 1)];
-    let only_the_payment = |_, length| usize::from(length == 1);
-    [&[], padding].map(|padding| {
-        certified(
-            cluster,
-            &cluster.batch(&[padding, &payment].concat()),
-            only_the_payment,
-        )
-    })
+/// Two entries for Alice's payment that is the `nth` since: a plain one, and a padded one.
+fn plain_and_padded(cluster: &Cluster, nth: u64) -> [Entry; 2] {
+    let end = EARLIER + nth + 1;
+    let plain = batch_of(cluster, &[(ALICE, end - 1..end)]);
+    let padded = batch_of(cluster, &[(ALICE, nth..end), (PADDERS[0], 0..EARLIER)]);
+    let only_alices = |_, length| length * usize::from(length as u64 != EARLIER);
+    [plain, padded].map(|batch| certified(cluster, &batch, only_alices))
 }
 
 fn deliver(cluster: &mut Cluster, to: impl IntoIterator<Item = ValidatorId>, entry: Entry) {
@@ -66,7 +74,7 @@ fn time_to_follow(cluster: &mut Cluster, follower: ValidatorId, source: Validato
     deliver(
         cluster,
         [source],
-        certified(cluster, &last, |_, length| length),
+        certified(cluster, &last.batch, |_, length| length),
     );
     let began = cluster.now();
     assert!(cluster.run_until(60_000, |cluster| cluster.account(follower, BOB).next == 1));
@@ -80,7 +88,7 @@ fn waste_from_byzantine_feeds_does_not_slow_an_honest_feed_that_is_made_to_waste
     const BATCHES_PER_FEED: u64 = 12;
     let mut cluster = Cluster::new(Founding::new(
         31,
-        &[1_000, 100, 0, 0, 0, 0],
+        &[10_000, 100, 0, 0, 0, 0],
         Parameters::default(),
     ));
 
@@ -92,10 +100,10 @@ fn waste_from_byzantine_feeds_does_not_slow_an_honest_feed_that_is_made_to_waste
             .for_each(|peer| _ = (peer != FOLLOWER).then(|| cluster.cut(feed, peer)));
     }
 
-    let padding = padding(&cluster);
     let everyone = FOLLOWER..=*feeds.end();
+    settle_earlier(&mut cluster, everyone.clone());
     for (source, sequence) in feeds.clone().cycle().zip(0..11 * BATCHES_PER_FEED) {
-        let [plain, padded] = plain_and_padded(&cluster, sequence, &padding);
+        let [plain, padded] = plain_and_padded(&cluster, sequence);
         deliver(&mut cluster, [source], padded);
         deliver(&mut cluster, everyone.clone(), plain);
     }
@@ -114,6 +122,8 @@ fn thousands_of_parts_of_a_batch_that_a_follower_has_settled_do_not_slow_an_hone
     ));
     (2..100).for_each(|other| cluster.crash(other));
     cluster.cut(0, 1);
+    // Only a listed gateway can have so many parts logged at once.
+    cluster.list(cluster.client());
 
     let run = |wallet| (0..MAX_RUN as u64).map(move |at| (wallet, at));
     let slots = PADDERS.into_iter().flat_map(run);
@@ -124,7 +134,7 @@ fn thousands_of_parts_of_a_batch_that_a_follower_has_settled_do_not_slow_an_hone
     cluster.tell(cluster.client(), [0, 1], Request::Vote(batch.clone()));
 
     let certify = |cluster: &mut Cluster, to, accepted| {
-        let Entry::Batch(_, certificate) = certified(cluster, &batch, |_, _| accepted) else {
+        let Entry::Batch(_, certificate) = certified(cluster, &batch.batch, |_, _| accepted) else {
             unreachable!()
         };
         cluster.tell(cluster.client(), [to], Request::Certify(certificate));
@@ -148,16 +158,16 @@ fn a_cut_may_name_an_entry_from_a_proposer_that_is_made_to_waste() {
         checkpoint_bytes: 6_000,
         ..Default::default()
     };
-    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0, 0, 0], parameters));
+    let mut cluster = Cluster::new(Founding::new(4, &[10_000, 100, 0, 0, 0, 0], parameters));
     let wall = cluster.time(0).wall;
     let turn = (wall + 2_000).next_multiple_of(TURN);
     let proposer = cluster.founding.network.proposer(turn).unwrap().0;
     cluster.run(turn - 1_500 - wall);
 
     // The proposer settles each payment from a padded batch, and the signers from a plain one.
-    let padding = padding(&cluster);
+    settle_earlier(&mut cluster, ALL.iter().copied());
     for sequence in 0..40 {
-        let [plain, padded] = plain_and_padded(&cluster, sequence, &padding);
+        let [plain, padded] = plain_and_padded(&cluster, sequence);
         deliver(&mut cluster, [proposer], padded);
         deliver(&mut cluster, ALL.iter().copied(), plain);
     }

@@ -97,6 +97,7 @@ impl Checkpoints {
                 .schedule
                 .urgent_peers(replica, self.readiness(replica).is_due),
             proposers: self.schedule.proposers(replica),
+            speakers: self.schedule.speakers(replica),
         }
     }
 
@@ -238,7 +239,11 @@ impl Checkpoints {
         follower: &Follower,
         awaited: AwaitedCut,
     ) {
-        let AwaitedCut { cut, arrived, .. } = awaited;
+        let AwaitedCut {
+            cut,
+            arrived,
+            proposer,
+        } = awaited;
 
         // The cut is checked again here, since we may have raised a fence or a floor for a peer meanwhile.
         let wanted = arrived - Timing::of(replica).margin;
@@ -256,7 +261,7 @@ impl Checkpoints {
         self.download = None;
 
         // The state holds every entry before the first one that it may undo.
-        let hint = hint(replica, cut, &attempt);
+        let hint = hint(replica, follower, (proposer, cut), &attempt);
         let undoable = hint.undoable.iter().map(|step| step.entry.index);
         let covered = undoable.fold(replica.safety().wal().end(), Ord::min);
         let prune_point = replica.relog_state(covered, follower.cursors());
@@ -407,7 +412,12 @@ fn is_nearly_a_turn(replica: &Replica, from: Instant, until: Instant) -> bool {
 }
 
 /// What the builder needs to know of a cut: the steps that `attempt` may undo, and the entries that the cut names.
-fn hint(replica: &Replica, cut: Cut, attempt: &Attempt) -> Hint {
+fn hint(
+    replica: &Replica,
+    follower: &Follower,
+    (proposer, cut): (ValidatorId, Cut),
+    attempt: &Attempt,
+) -> Hint {
     let undoable = replica
         .undo()
         .steps()
@@ -430,6 +440,9 @@ fn hint(replica: &Replica, cut: Cut, attempt: &Attempt) -> Hint {
         undoable: undoable.cloned().collect(),
         listed,
         unfetched: unfetched.cloned().collect(),
+        passed_receipts: (follower.passed_receipts(proposer))
+            .filter_map(|(id, last)| named.contains(id).then_some(*last))
+            .collect(),
         parked: cut.parked,
     }
 }

@@ -228,6 +228,16 @@ impl CutSchedule {
     /// start, give or take the clocks' skew. Backups are left out until their cut is taken up, or a Byzantine one could
     /// crowd out an honest proposer's entries.
     pub fn proposers(&self, replica: &Replica) -> Vec<ValidatorId> {
+        self.speakers_within(replica, Duration::ZERO)
+    }
+
+    /// The same, with the backups. It is for what each peer has room of its own for.
+    pub fn speakers(&self, replica: &Replica) -> Vec<ValidatorId> {
+        self.speakers_within(replica, Timing::of(replica).margin)
+    }
+
+    /// Those whose moments are no further than `span` into the turn.
+    fn speakers_within(&self, replica: &Replica, span: Duration) -> Vec<ValidatorId> {
         let timing = Timing::of(replica);
         let wall = replica.now().wall;
         let reach = timing.margin + timing.skew;
@@ -239,8 +249,9 @@ impl CutSchedule {
             .map(|awaited| awaited.proposer)
             .collect();
         if wall < turn_start + reach {
-            proposers
-                .extend(proposer_at(replica.network(), turn_start).map(|(proposer, _)| proposer));
+            let moment = (timing.margin.0 / 3).max(1) as usize;
+            let moments = (turn_start.0..=(turn_start + span).0).step_by(moment);
+            proposers.extend(moments.filter_map(|time| Some(replica.network().proposer(time)?.0)));
         }
         proposers
     }

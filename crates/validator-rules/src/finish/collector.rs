@@ -23,12 +23,15 @@ use crate::{
 };
 use lantern_core::RateLimit;
 use lantern_protocol::{
-    Certificate, Header, Lane, MAX_BATCH, Shortfall, SignedBatch, SignedTransfer, Transfer,
+    Batch, Certificate, Header, Lane, MAX_BATCH, Shortfall, SignedBatch, SignedTransfer, Transfer,
     ValidatorId, Vote,
     wire::{Request, VoteRefusal},
 };
 use lantern_safety::{Duration, Instant, Pending};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// A batch that this validator issued. Unlike a gateway, it answers no client, so it need not count leaf by leaf.
 #[derive(Debug, Default)]
@@ -36,6 +39,7 @@ struct VoteRound {
     /// Our own vote, until its record is durable. That is before the batch is sent, and so before any honest vote comes.
     own_vote: Option<Pending<Vote>>,
     votes: BTreeMap<ValidatorId, Vote>,
+    batch: Option<Arc<Batch>>,
     senders: Vec<Lane>,
     issued_at: Instant,
     /// Whether the time that a quorum took, or failed, to answer has been noted.
@@ -48,6 +52,37 @@ struct VoteRound {
     sent: Option<Vec<Shortfall>>,
     /// How many certificates have been sent.
     times_sent: u32,
+}
+
+impl VoteRound {
+    /// Tells the replica who covers the first transfer that each of `shortfalls` leaves out.
+    fn note_shortfalls(&self, replica: &mut Replica, shortfalls: &[Shortfall]) {
+        let Some(batch) = &self.batch else {
+            return;
+        };
+        let runs: Vec<_> = batch.runs().collect();
+        let first_left_out = |short: &Shortfall| {
+            let leaf = (runs.get(usize::from(short.run))?.clone()).nth(short.accepted.into())?;
+            Some(batch.transfers()[leaf])
+        };
+
+        for before in self.sent.iter().flatten() {
+            let at = shortfalls.binary_search_by_key(&before.run, |short| short.run);
+            if !at.is_ok_and(|at| shortfalls[at] == *before)
+                && let Some(transfer) = first_left_out(before)
+            {
+                replica.note_finished(transfer.slot());
+            }
+        }
+        for short in shortfalls {
+            let covers = |peer| {
+                (self.votes.get(&peer)).is_some_and(|vote| vote.covers(short.run, short.accepted))
+            };
+            if let Some(transfer) = first_left_out(short) {
+                replica.note_unfinished(transfer, covers);
+            }
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -199,6 +234,7 @@ impl Collector {
 
         let round = VoteRound {
             own_vote: Some(vote),
+            batch: Some(signed.batch.clone()),
             senders: senders_of(&signed).collect(),
             issued_at: replica.now().steady,
             ..VoteRound::default()
@@ -348,6 +384,7 @@ impl Collector {
         let shortfalls = certificate.shortfalls(replica.network());
 
         round.send_at = None;
+        round.note_shortfalls(replica, &shortfalls);
         if round.sent.as_ref() == Some(&shortfalls) {
             return;
         }

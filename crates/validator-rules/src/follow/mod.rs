@@ -37,7 +37,7 @@ use super::{
 use crate::weight::entry_weight;
 use lantern_core::RateLimit;
 use lantern_protocol::{
-    Checkpoint, Entry, Position, Signed, ValidatorId,
+    Checkpoint, Entry, EntryId, Position, Signed, Slot, ValidatorId,
     wire::{MAX_FRAME, Page, Pushed},
 };
 use lantern_safety::{Cursors, Duration, Instant};
@@ -146,6 +146,11 @@ impl Follower {
             .filter_map(|peer| peer.checkpoint.as_ref())
     }
 
+    /// The receipts that were lately passed over in the feed of a `proposer`, each with its last slot.
+    pub fn passed_receipts(&self, proposer: ValidatorId) -> impl Iterator<Item = &(EntryId, Slot)> {
+        self.peer(proposer).passed_receipts.iter().flatten()
+    }
+
     /// How long `peer` takes to answer our polls, as of `now`.
     pub fn poll_time(&self, peer: ValidatorId, now: Instant) -> Duration {
         self.peer(peer).poll_time(now)
@@ -174,8 +179,10 @@ impl Follower {
 impl Follower {
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, policy: &FetchPolicy) {
         for peer in replica.others() {
-            self.peer_mut(peer)
-                .judge_certified_sets(replica, policy.proposers.contains(&peer));
+            let feed = self.peer_mut(peer);
+            let passed = feed.passed_receipts.take().unwrap_or_default();
+            feed.passed_receipts = policy.speakers.contains(&peer).then_some(passed);
+            feed.judge_listings(replica, policy.proposers.contains(&peer));
         }
 
         // Fetches go first: on a path that carries little, they matter more than news of what else we lack.

@@ -4,6 +4,7 @@ use crate::{
     event::Event,
     net::Net,
     replica::Replica,
+    tuning::checkpoint::MAX_LISTED,
     tuning::follow::{
         GLANCE_INTERVAL, JUDGE_INTERVAL, LONGEST_POLL_TIMEOUT, MAX_FETCH_DELAY, MAX_WANTED,
         MIN_FETCH_DELAY, POLL_TIMEOUT, SWEEP_INTERVAL, URGENT_POLL_FACTOR, WASTE_PER_MILLI,
@@ -11,7 +12,7 @@ use crate::{
     },
 };
 use lantern_protocol::{
-    CertifiedSet, Checkpoint, EntryId, Listing, Position, Signed, ValidatorId,
+    CertifiedSet, Checkpoint, EntryId, Listing, Position, Signed, Slot, ValidatorId,
     wire::{MAX_PAGE, PAGE_SET_BYTES, Page, Pushed, Request},
 };
 use lantern_safety::{Duration, Instant};
@@ -23,9 +24,18 @@ pub(super) struct Lacking {
     index: u64,
     pub id: EntryId,
     pub certified_set: Option<CertifiedSet>,
+    /// If it is a receipt: the last slot that it proves, on the peer's word.
+    last: Option<Slot>,
     pub fetch_at: Instant,
     /// Whether its certified set has shown that it holds no news, so that it only waits to be passed over.
     pub is_redundant: bool,
+}
+
+impl Lacking {
+    /// Whether it is a receipt for what has settled here. Parked is not enough, since an earlier slot may be missing.
+    pub fn is_settled_receipt(&self, replica: &Replica) -> bool {
+        self.last.is_some_and(|last| replica.has_slot_settled(last))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -60,6 +70,9 @@ pub(super) struct Peer {
     /// When the waste that we remember from it is paid for: its entries, and its certified sets.
     pub entries_paid_at: Instant,
     certified_sets_paid_at: Instant,
+
+    /// While it may propose a cut: the latest receipts that we passed over in its feed, each with its last slot.
+    pub passed_receipts: Option<VecDeque<(EntryId, Slot)>>,
 
     /// The latest position that it signed.
     pub end: Option<Signed<Position>>,
@@ -310,23 +323,28 @@ impl Peer {
             if replica.feed().knows(&id) || (!is_later && is_noted()) {
                 continue;
             }
-            let certified_set = match listing {
-                Listing::CertifiedSet(certified_set) => Some(certified_set),
-                Listing::Id(_) => None,
+            let (certified_set, last) = match listing {
+                Listing::CertifiedSet(certified_set) => (Some(certified_set), None),
+                Listing::Receipt(_, last) => (None, Some(last)),
+                Listing::Id(_) => (None, None),
             };
-            self.lacking.push_back(Lacking {
+            let lacking = Lacking {
                 index,
                 id,
                 certified_set,
+                last,
                 fetch_at,
                 is_redundant: false,
-            });
+            };
+            if !passes_receipt(replica, &lacking, &mut self.passed_receipts) {
+                self.lacking.push_back(lacking);
+            }
         }
     }
 
-    /// Passes over the entries whose certified sets show no news. This goes on while we back off from fetching, so an honest
+    /// Passes over the entries whose listings show no news. This goes on while we back off from fetching, so an honest
     /// peer that was made to list such entries holds nobody up.
-    pub fn judge_certified_sets(&mut self, replica: &mut Replica, is_proposer: bool) {
+    pub fn judge_listings(&mut self, replica: &mut Replica, is_proposer: bool) {
         let now = replica.now().steady;
         let heard_until = replica.heard_until();
         if now < self.judge_at || !self.is_ahead_since(heard_until) {
@@ -338,6 +356,9 @@ impl Peer {
         let mut remembered_bytes = 0;
         let mut wanted = 0;
         self.lacking.retain(|lacking| {
+            if passes_receipt(replica, lacking, &mut self.passed_receipts) {
+                return false;
+            }
             if wanted == MAX_WANTED
                 || lacking.fetch_at > heard_until
                 || replica.feed().knows(&lacking.id)
@@ -364,6 +385,24 @@ impl Peer {
         let cost = Duration((remembered_bytes * replica.network().size()) as u64 / WASTE_PER_MILLI);
         self.certified_sets_paid_at = self.certified_sets_paid_at.max(now + cost);
     }
+}
+
+/// Whether `lacking` is a receipt that need not be fetched. If so, it is noted among the `passed`.
+///
+/// The feed is not told of it. A liar can list any id with a settled slot, and must not hide that entry in others' feeds.
+fn passes_receipt(
+    replica: &Replica,
+    lacking: &Lacking,
+    passed: &mut Option<VecDeque<(EntryId, Slot)>>,
+) -> bool {
+    let is_settled = lacking.is_settled_receipt(replica);
+    if is_settled && let Some(passed) = passed {
+        if passed.len() == MAX_LISTED {
+            passed.pop_front();
+        }
+        passed.extend(lacking.last.map(|last| (lacking.id, last)));
+    }
+    is_settled
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use super::peer::Peer;
 use crate::{
+    caller::Source,
     fetching::{Asked, Need, Wants},
     net::Net,
     replica::Replica,
@@ -23,6 +24,8 @@ pub(crate) struct FetchPolicy {
     pub urgent_peers: Vec<ValidatorId>,
     /// The peers whose cuts may name an entry that we pass over now.
     pub proposers: Vec<ValidatorId>,
+    /// Those, and their backups.
+    pub speakers: Vec<ValidatorId>,
 }
 
 pub(super) struct WantedEntries<'a> {
@@ -64,7 +67,7 @@ impl WantedEntries<'_> {
 impl Wants for WantedEntries<'_> {
     fn need(&self, peer: ValidatorId) -> Option<Need> {
         let (feed, now) = (&self.peers[usize::from(peer)], self.replica.now().steady);
-        if now < feed.crowds_until {
+        if now < feed.crowds_until || self.replica.shuns(Source::Validator(peer)) {
             None
         } else if self.holds_up_a_cut(peer) {
             Some(Need::Urgent)
@@ -135,6 +138,7 @@ fn choose_entries(
         if replica.feed().knows(&lacking.id)
             || claimed.contains(&lacking.id)
             || ids.contains(&lacking.id)
+            || lacking.is_settled_receipt(replica)
         {
             continue;
         }

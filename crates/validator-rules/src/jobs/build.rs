@@ -32,6 +32,8 @@ pub(crate) struct Hint {
     pub undoable: Vec<Step>,
     pub listed: BTreeMap<EntryId, Arc<Entry>>,
     pub unfetched: Vec<Unfetched>,
+    /// The last slot of each receipt that was never fetched.
+    pub passed_receipts: Vec<Slot>,
     pub parked: Vec<Slot>,
 }
 
@@ -170,6 +172,12 @@ impl Builder {
                 unseen.remove(leaf);
                 advance(&batch.transfers()[leaf]);
             }
+        }
+
+        for last in &hint.passed_receipts {
+            frontier
+                .entry(last.lane())
+                .and_modify(|next| *next = last.sequence.saturating_add(1).max(*next));
         }
 
         for slot in &hint.parked {

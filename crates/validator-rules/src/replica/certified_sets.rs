@@ -93,6 +93,11 @@ impl CertifiedSets {
         Some(open)
     }
 
+    /// The leaves that have not been seen to be settled, if the batch is kept.
+    pub fn open(&self, header: &Header) -> Option<&Leaves> {
+        Some(&self.batches.get(header)?.open)
+    }
+
     pub fn is_logged(&self, header: &Header) -> bool {
         (self.batches.get(header)).is_some_and(|kept| kept.record.is_some())
     }

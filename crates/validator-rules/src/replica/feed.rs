@@ -36,9 +36,9 @@ pub(crate) struct Feed {
     /// Oldest first, and the last is the snapshot's. Every entry from the first on is listed.
     covers: VecDeque<Cover>,
     items: VecDeque<Item>,
-    /// Each with its entry's index.
-    certified_sets: VecDeque<(LogIndex, CertifiedSet)>,
-    certified_set_bytes: usize,
+    /// The newest entries' listings, each with its index.
+    listings: VecDeque<(LogIndex, Listing)>,
+    listing_bytes: usize,
     /// The entries that need not be fetched, with the index of those that are listed.
     known: Map<EntryId, Option<LogIndex>>,
     /// Those of them that are not listed, oldest first.
@@ -53,8 +53,8 @@ impl Feed {
         Self {
             covers: [Cover { index, transfers }].into(),
             items: VecDeque::new(),
-            certified_sets: VecDeque::new(),
-            certified_set_bytes: 0,
+            listings: VecDeque::new(),
+            listing_bytes: 0,
             known: Map::with_hasher(hasher),
             passed_over: VecDeque::new(),
             restarts: BTreeMap::new(),
@@ -94,15 +94,16 @@ impl Feed {
         });
         self.known.insert(id, Some(index));
 
-        if let Listing::CertifiedSet(certified_set) = listed.listing {
-            self.certified_set_bytes += certified_set.weight();
-            self.certified_sets.push_back((index, certified_set));
-        }
+        let weight = |listing: &Listing| {
+            (listing.certified_set()).map_or(size_of::<Listing>(), CertifiedSet::weight)
+        };
+        self.listing_bytes += weight(&listed.listing);
+        self.listings.push_back((index, listed.listing));
         while let Some((_, oldest)) = self
-            .certified_sets
-            .pop_front_if(|_| self.certified_set_bytes > MAX_CERTIFIED_SET_BYTES)
+            .listings
+            .pop_front_if(|_| self.listing_bytes > MAX_CERTIFIED_SET_BYTES)
         {
-            self.certified_set_bytes -= oldest.weight();
+            self.listing_bytes -= weight(&oldest);
         }
     }
 
@@ -138,10 +139,8 @@ impl Feed {
         most: usize,
         with_late: bool,
     ) -> (Vec<(u64, Listing)>, LogIndex) {
-        let first_certified_set = self
-            .certified_sets
-            .partition_point(|(index, _)| *index < from);
-        let mut certified_sets = self.certified_sets.range(first_certified_set..).peekable();
+        let first = self.listings.partition_point(|(index, _)| *index < from);
+        let mut listings = self.listings.range(first..).peekable();
 
         let mut entries = Vec::new();
         let mut bytes = 0;
@@ -151,17 +150,10 @@ impl Feed {
                 return (entries, item.index);
             }
 
-            while certified_sets
-                .next_if(|(index, _)| *index < item.index)
-                .is_some()
-            {}
-            let listing = match certified_sets.next_if(|(index, _)| *index == item.index) {
-                Some((_, certified_set)) => {
-                    bytes += certified_set.weight();
-                    Listing::CertifiedSet(certified_set.clone())
-                }
-                None => Listing::Id(item.id),
-            };
+            while listings.next_if(|(index, _)| *index < item.index).is_some() {}
+            let kept = listings.next_if(|(index, _)| *index == item.index);
+            let listing = kept.map_or(Listing::Id(item.id), |(_, listing)| listing.clone());
+            bytes += listing.certified_set().map_or(0, CertifiedSet::weight);
             entries.push((item.index.0, listing));
         }
         (entries, end)

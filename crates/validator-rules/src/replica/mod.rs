@@ -14,7 +14,9 @@
 mod batches;
 mod certified_sets;
 mod clocks;
+mod conduct;
 mod contests;
+mod defences;
 mod delay;
 mod dropped;
 mod feed;
@@ -37,12 +39,14 @@ mod rejoining;
 mod rostering;
 mod settling;
 mod takeover;
+mod thinning;
 mod turns;
 mod undo;
 
 pub(super) use certified_sets::Unfetched;
 pub(super) use clocks::PeerClocks;
 pub(super) use contests::Finding;
+pub use defences::Defences;
 pub(super) use feed::{Feed, Listed};
 pub(super) use indexes::Indexes;
 pub use locator::Located;
@@ -116,6 +120,9 @@ pub(super) struct Replica {
     overdue: Overdue,
     leftovers: Leftovers,
     intake: Intake,
+    defences: Defences,
+    meters: defences::Meters,
+    observations: conduct::Observations,
     long_runs: LongRuns,
     undo: UndoLog,
     certificate_delay: CertificateDelay,
@@ -131,6 +138,7 @@ impl Replica {
             batches: Batches::new(parts.hasher.clone(), parts.scale),
             certified_sets: CertifiedSets::new(parts.hasher.clone(), parts.scale),
             overdue: Overdue::new(parts.hasher.clone()),
+            observations: conduct::Observations::new(parts.hasher.clone(), parts.network.size()),
             maker: LineupMaker::new(&parts.network),
             network: parts.network,
             me: parts.me,
@@ -147,6 +155,8 @@ impl Replica {
             feed: parts.feed,
             leftovers: Leftovers::default(),
             intake: Intake::default(),
+            defences: Defences::default(),
+            meters: defences::Meters::default(),
             long_runs: LongRuns::default(),
             undo: UndoLog::new(parts.scale),
             certificate_delay: CertificateDelay::default(),
@@ -308,6 +318,7 @@ impl Replica {
     pub fn forget_old(&mut self) {
         self.overdue.end_first_tries();
         self.sweep_leftovers();
+        self.observations.count_withholders(self.now.steady);
         self.indexes.caches.history.forget_old(self.now.steady);
         for slot in self.batches.forget(self.now.steady) {
             if self.safety.locks().has(slot) {

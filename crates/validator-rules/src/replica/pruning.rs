@@ -60,6 +60,7 @@ impl Replica {
         self.feed.cover(LogIndex(snapshot.covered), transfers);
         self.snapshot = Some(snapshot);
         self.private = None;
+        self.observations.on_checkpoint();
     }
 
     pub fn on_pruned(&mut self, first: LogIndex) {
@@ -121,6 +122,7 @@ impl Replica {
 
     pub fn add_endorsement(&mut self, endorsement: Signed<StateClaim>) {
         self.safety.forget_early_endorsements(self.now.wall);
+        self.observations.of(endorsement.signer).endorsed_at = self.now.wall.0;
         self.safety.add_endorsement(endorsement);
     }
 

@@ -66,6 +66,10 @@ impl Replica {
         })
     }
 
+    pub fn has_slot_settled(&self, slot: Slot) -> bool {
+        slot.sequence < self.safety.ledger().next(&slot.lane())
+    }
+
     /// Whether all that a verified `entry` certifies has settled.
     pub fn has_settled(&self, entry: &Entry) -> bool {
         // Lookups are quicker in groups, but the first group usually gives the answer.
@@ -98,8 +102,8 @@ impl Replica {
 
     /// If `slot` has settled: its place in the order of settling, or zero if that is forgotten.
     pub fn place_of(&self, slot: Slot) -> Option<u64> {
-        let has_settled = slot.sequence < self.safety.ledger().next(&slot.lane());
-        has_settled.then(|| self.indexes.caches.history.place(slot).unwrap_or(0))
+        self.has_slot_settled(slot)
+            .then(|| self.indexes.caches.history.place(slot).unwrap_or(0))
     }
 
     /// The places that are remembered. The last is that of the latest transfer.

@@ -34,17 +34,30 @@ impl Replica {
         let Some(seen) = self.batches.get(&certificate.header) else {
             return;
         };
-        if self.has_no_room() {
+        if self.has_no_room() || self.shuns(from) {
             return self.count(Event::Shed);
         }
 
         // Only news is timed, or anyone could make certificates look slow by repeating an old one.
         let voted_at = seen.at;
         let transfers = certificate.header.leaves;
+
+        // A batch's first certificate was paid for by its votes. But a liar can make thousands more, that each add a little.
+        let open = self.certified_sets.open(&certificate.header);
+        let is_free = matches!(from, Source::Gateway(_))
+            || from == Source::Validator(self.me)
+            || open.is_none_or(|open| open.count() == u32::from(transfers));
         let entry = Entry::Batch(seen.batch.clone(), certificate);
-        if self.learn(entry, None) {
-            self.certificate_delay
-                .observe(voted_at, self.now.steady, transfers.into());
+        let is_news = match is_free {
+            true => Some(self.learn(entry, None)),
+            false => self.learn_metered(from, entry),
+        };
+        match is_news {
+            Some(true) => {
+                (self.certificate_delay).observe(voted_at, self.now.steady, transfers.into())
+            }
+            Some(false) => {}
+            None => self.count(Event::Shed),
         }
     }
 
@@ -75,11 +88,16 @@ impl Replica {
         let is_gateways_own = matches!((from, &entry), (Source::Gateway(_), Entry::Batch(..)));
         let is_half_full = self.indexes.parked_bytes.unasked() > self.parked_limit / 2;
         let is_room_kept = is_half_full || self.disk_pressure == DiskPressure::OverBudget;
-        if self.has_no_room() || (is_room_kept && !is_gateways_own) {
+        if self.has_no_room() || self.shuns(from) || (is_room_kept && !is_gateways_own) {
             return Err(RequestError::Busy);
         }
 
-        self.learn(entry.clone(), None);
+        if is_gateways_own {
+            self.learn(entry.clone(), None);
+        } else if self.learn_metered(from, entry.clone()).is_none() {
+            self.count(Event::Shed);
+            return Err(RequestError::Busy);
+        }
         if self.has_settled(&entry) {
             Ok(Delivery::Settled)
         } else {
@@ -105,6 +123,9 @@ impl Replica {
 
     /// Takes in a verified entry, from a peer's feed or from elsewhere. Returns whether it held news.
     pub fn learn(&mut self, entry: Entry, fetched_from: Option<ValidatorId>) -> bool {
+        if let (Some(peer), Entry::Receipt(_)) = (fetched_from, &entry) {
+            self.observations.of(peer).receipts_fetched += 1;
+        }
         let is_news = self
             .widened(&entry)
             .is_some_and(|whole| self.settle(whole, fetched_from));
@@ -129,6 +150,12 @@ impl Replica {
             return false;
         }
 
+        // If its news is settled by receipts, the batch is then no news, and is not logged. It is still kept in case a cut names it.
+        let mut is_news = false;
+        for receipt in self.thinned(&certified).unwrap_or_default() {
+            is_news |= self.settle(receipt, fetched_from);
+        }
+
         // In a backlog a batch has several certificates. They share one copy of it, in memory and in the log, and only
         // the first costs a pass over its accounts.
         let mut known = Known::default();
@@ -150,7 +177,7 @@ impl Replica {
 
         if !settled.is_news() {
             self.feed.pass_over(settled.entry.id);
-            return false;
+            return is_news;
         }
         if plan.as_ref().is_some_and(|plan| plan.extension.is_some()) {
             // A restart replays it whole, and a peer that lags fetches it whole. So it brings a checkpoint as much nearer.
@@ -177,6 +204,7 @@ impl Replica {
         self.count_times(Event::Beaten, settled.beaten);
         self.count_times(Event::ImpossibleOpening, settled.impossible);
 
+        self.note_signers(settled);
         self.undo.push(now, &settled.entry, &settled.applied);
         for (entry, leaf) in &settled.woken {
             self.undo.push(now, entry, &[*leaf as u16]);

@@ -44,7 +44,7 @@ impl Pusher {
         cursor: Position,
         checkpoint: u64,
     ) {
-        let page = super::page(replica, to.source, cursor, checkpoint);
+        let page = super::page(replica, to, cursor, checkpoint);
         if let Some(peer) = to.source.validator().filter(|_| to.relayed.is_none()) {
             self.subscribers.remove(&peer);
             if reaches_the_end(&page) {
@@ -70,7 +70,7 @@ impl Pusher {
         self.next_at = now + push_interval(replica.network().size());
         self.subscribers.retain(|_, subscriber| {
             let (from, checkpoint) = (subscriber.listed, subscriber.checkpoint);
-            let mut page = super::page(replica, subscriber.to.source, from, checkpoint);
+            let mut page = super::page(replica, subscriber.to, from, checkpoint);
             if now >= subscriber.polled_at + LONGEST_POLL_TIMEOUT || !reaches_the_end(&page) {
                 return false;
             }
