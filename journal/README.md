@@ -42,6 +42,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Lineups: the model](decisions/lineups-model.md) | How far that design is checked, and what is only argued. | Holds |
 | [Founding again](decisions/founding-again.md) | After more than `f` lost disks, a new network begins from all that can be proved. No loss is accepted. | Holds |
 | [Tenures without clocks](decisions/tenures-without-clocks.md) | Twins and key files are ordered by tenures, and not by clocks. | Partly holds |
+| [Small proofs](decisions/small-proofs.md) | Cheap attacks on checkpoints end, and operators see and shun the liars behind the rest. [Exact cuts](proposals/exact-cuts.md) lost. | Holds |
 | [Taking the gate out](decisions/taking-the-gate-out.md) | The gate was switched on, broken by its tester, and removed. | Holds |
 | [Seals that are receipts](decisions/seals-that-are-receipts.md) | The attempt at L2: a seal that is itself a receipt. | Replaced |
 | [Whose answer counts](decisions/whose-answer-counts.md) | A validator that may have forgotten is no evidence that something did not happen. | Holds |

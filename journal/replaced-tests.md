@@ -1905,3 +1905,16 @@ Traps and seeds now found their networks with lineups. A trap of recovery runs u
 | `a_slow_round_is_not_taken_for_a_lost_one` | **Stays in version 1, where it passes by luck.** Started at 24 other moments, it exceeds its limit at 3 in version 1, and at 9 in version 2. That is the open Z702 |
 | `a_false_report_does_not_shut_out…`, `it_keeps_every_peer_fenced`, `lasting.rs` | They stay in version 1. `it_keeps_every_floor_rising` is new |
 | The seeds | Every world runs as many seeds as before, in version 2. The 550 that ran in version 2 now run in version 1 |
+## Padding no longer reaches the log
+
+With [small proofs](decisions/small-proofs.md), a batch with little news is logged as its receipts. Several set-ups made large entries from other senders' refused transfers. Three then failed or never ended, and five more would have passed with no large entry at all.
+A receipt holds its whole run, so most now pad with the sender's own settled transfers. No limit or seed changed. Nobody else has checked this model's own change.
+
+| Test | Why it was wrong | What replaces it |
+|---|---|---|
+| `a_sender_cannot_fill_some_logs…` in `traps/checkpoint_requests.rs` | It looped until padding had filled one log and not another | Its own run is the padding, of 500 and not 1,000. It now also asserts that the other logs stay small |
+| The three with `a_victim_and_entries_that_it_must_park` in `traps/crowding.rs` | Its entries no longer filled the room | Each is a real run of 1,000, of the same weight |
+| `a_batch_that_is_padded_with_repeats…` in `traps/reboots.rs` | It asserted the weakness: that the batch is logged whole | It asserts that under 1 KiB is logged, and that the payment settles |
+| `plain_and_padded` in `traps/waste.rs`, `read_after_padding` in `traps/cuts.rs`, and the first test of `validator/lopsided.rs` | Their padding would be thinned away | Half of it is the payer's own run. The batches are as large as before |
+| `thousands_of_parts_of_a_batch…` in `traps/waste.rs` | The meter takes only 2,048 of a stranger's parts | Its client is a listed gateway, so all 2,500 are listed as before |
+| Two expected failures of L2 in `stocks/main.rs` | They pass | The same bodies. The liar's feed now has whole pages, and sends more entries at once if they are small. `stocks/bursts.rs` has L2's new expected failure |

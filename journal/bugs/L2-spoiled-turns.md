@@ -1,6 +1,6 @@
 # L2: Byzantine validators spoil every checkpoint, until disks fill and nobody votes
 
-> 2027-01-02, `8379158`. **Open.** [The gate](../decisions/the-gate.md) bounded it, but bred worse bugs, and [was taken out](../decisions/taking-the-gate-out.md).
+> 2027-01-02, `8379158`. **Partly fixed.** [Small proofs](../decisions/small-proofs.md) end the four attacks below, and let operators end the rest. This page is from before that, but for its last two paragraphs. [The gate](../decisions/the-gate.md) bounded it, but bred worse bugs, and [was taken out](../decisions/taking-the-gate-out.md).
 
 ## How it showed
 
@@ -79,6 +79,6 @@ The disks filled, and **no payment was confirmed from 122 s until 343 s**, the f
 
 `spoiled-turns-far` ran once on the same build, beside other tests. All eight turns that were played were spoiled. No payment was confirmed from 155 s to the end of the run, so 146,000 of 300,000 broke P5. Its 1,500 reads kept P8.
 
-**What is left.** `f` validators with a stock of large certified batches can spoil every checkpoint. The disks then fill, and nobody votes until the attack stops. No money is lost. Checkpoints, reads and catching up have no bound under this attack. The gate would bound it, but is off.
+**What is left.** One validator that votes only in private can still spoil every checkpoint, with 256 accounts whose reserves it keeps. The disks then fill, and nobody votes until the attack stops. No money is lost. Reads and catching up have no bound under it. `a_liars_stock_of_receipts…` in `stocks/bursts.rs` is expected to fail. [The decision](../decisions/small-proofs.md#what-is-left) has the price, and the other ways.
 
-**What a user can do.** Raise `disk_budget_mib` to buy time, and block the attackers' addresses.
+**What a user can do.** [Name the liar, and shun it](../../docs/operating.md#when-checkpoints-stop). Raise `disk_budget_mib` to buy time.

@@ -30,7 +30,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [N2](N2-sockets-pile-up.md) | 1 | A stranger with no money kills a validator with sockets | Fixed |
 | [V5](V5-overtaken-download.md) | 1 | A laggard downloads a deleted checkpoint for ever | Fixed |
 | [K8](K8-full-validator-waits.md) | 1 | One full validator stops every payment for four turns | Fixed |
-| [L2](L2-spoiled-turns.md) | 2 | Byzantine validators spoil every checkpoint, until disks fill and nobody votes | Open |
+| [L2](L2-spoiled-turns.md) | 2 | Byzantine validators spoil every checkpoint, until disks fill and nobody votes | Partly fixed |
 | [L3](L3-attackers-take-the-processor.md) | 2 | Attackers take two thirds of a validator, and the backlog grows without bound | Fixed |
 | [L4](L4-indebted-by-liars.md) | 2 | Liars cut an honest validator off with its own debts | Fixed |
 | [R1](R1-starved-laggard.md) | 2 | A laggard takes its peers for silent, and stays behind for minutes | Fixed |
@@ -897,6 +897,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3203](Z3203-each-post-repeats-its-preflight.md) | 3 | Each of a browser's posts repeats its CORS preflight | Fixed |
 | [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Open |
 | [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504 and Z3601 | Open |
+| [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504 and Z3603 | Open |
 | [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Open |
 | [Z4021](Z4021-a-paid-row-is-paid-again.md) | 2 | A payout reads a row whose status is "Paid 2027-01-03", or that has `is_cents` 1 | Fixed |
 | [Z4022](Z4022-a-name-is-taken-for-a-unit.md) | 3 | A payout's file is refused for a person's name, or a weekday in its title | Fixed |
@@ -905,3 +906,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4061](Z4061-denials-of-two-lineups.md) | 2 | A replaced process, or one of 0.2.0 (Z4140), helps to deny a receipt that exists | Fixed |
 | [Z3603](Z3603-parcels-outrun-the-uplink.md) | 2 | One liar can have parcels outrun the uplink to a vault | Fixed |
 | [Z4180](Z4180-a-damaged-chunk-hides-a-fork.md) | 2 | One damaged chunk switched off the check for a fork | Fixed |
+| [Z3601](Z3601-a-stranger-spoils-checkpoints.md) | 2 | A stranger spoils checkpoints, with no liar | Fixed |

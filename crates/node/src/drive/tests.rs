@@ -49,6 +49,7 @@ fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -
         next_locator: Instant::now(),
         answers_room: None,
         approved: hub.approved.subscribe(),
+        live: hub.live.subscribe(),
         rank: None,
         is_marked: true,
         store: storage.store.clone(),
