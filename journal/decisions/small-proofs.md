@@ -1,6 +1,6 @@
 # Small proofs
 
-> 2027-01-10. **Holds.** It fixes [Z3601](../bugs/Z3601-a-stranger-spoils-checkpoints.md), and narrows [L2](../bugs/L2-spoiled-turns.md).
+> 2027-01-10, `ef9f22c7`. **Holds.** It fixes [Z3601](../bugs/Z3601-a-stranger-spoils-checkpoints.md), and narrows [L2](../bugs/L2-spoiled-turns.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Exact cuts: a design for L2 that lost
 
-> 2027-01-10, tried on `806db036`. **Not built.** [Small proofs](../decisions/small-proofs.md) were built instead.
+> 2027-01-10, `806db036`. **A record.** It was tried on that commit, and not built. [Small proofs](../decisions/small-proofs.md) were built instead.
 
 Validators choose one exact cut for each checkpoint, by ballots like the rosters'. Its state is a function of the parent and that cut. Payments then go on under an endless stock.
 
