@@ -111,8 +111,9 @@ impl Line {
     ) -> Result<Held, Error> {
         let (hub, is_reload) = (self.hub.clone(), storage.load > 0);
         let testimony = hub.witness.lock().testimony();
+        let (trusts_disk, address) = (hub.config.trust_disk, self.database.address());
         let mut anchoring =
-            Anchoring::new(testimony, hub.config.trust_disk, is_reload, rand::random());
+            Anchoring::new(testimony, trusts_disk, is_reload, rand::random(), address);
         let mut swap = None;
         loop {
             let Some((row, versions)) = self.ask(swap) else {

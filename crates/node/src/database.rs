@@ -6,7 +6,7 @@
 //!
 //! No URL says for certain which table it leads to: that depends on the role, its schemas and any pooler. So the table has a
 //! random id, in its comment, which outlasts its rows and goes into a dump. Each request first checks that it has [the key's table](Table).
-//! Version 2 of the rules needs no such check. A life writes to one table, so no other row can show its head.
+//! Version 2 of the rules needs no such check. A life writes to one row at one address, so no other can vouch for it.
 
 use crate::{Config, stamp};
 use lantern_net::{FileError, KeyFile};
@@ -237,6 +237,11 @@ impl Database {
             enrolled_after,
             connection: None,
         }))
+    }
+
+    /// Its hosts and its database, as the settings name them.
+    pub fn address(&self) -> String {
+        self.servers.name()
     }
 
     /// The same anchor, with a connection of its own.

@@ -6,7 +6,7 @@
 //! `SPOILED` lets no checkpoint be made in the storm.
 //! `LISTED` has validators list the gateways.
 //! `ROSTERS` gives operators who quarrel over rosters.
-//! `FENCES` founds the network in version 1.
+//! `FENCES` founds the network in version 1, and `UPGRADE` does too, but opens version 2 in mid-run.
 
 use lantern_sim::{Options, sweep};
 use std::process::ExitCode;
@@ -35,6 +35,7 @@ fn main() -> ExitCode {
         listed: std::env::var_os("LISTED").is_some(),
         rosters: std::env::var_os("ROSTERS").is_some(),
         fences: std::env::var_os("FENCES").is_some(),
+        upgrade: std::env::var_os("UPGRADE").is_some(),
         ..Options::default()
     };
     let sweep = sweep(

@@ -116,7 +116,7 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
             Event::Barred | Event::CopyMayRun | Event::GaveWay => false,
             // Nor does one bring back a store from before an accepted loss. `tests/traps/forks.rs` does.
             Event::Forked => false,
-            Event::Fenced => options.fences,
+            Event::Fenced => options.fences || options.upgrade,
             Event::Blocked => options.lanes,
             Event::ImpossibleOpening => false,
             _ => true,

@@ -52,6 +52,7 @@ pub struct Held {
 pub struct Anchoring {
     testimony: Testimony,
     trusts_disk: bool,
+    address: String,
     entropy: Digest,
     /// Whether this process has run on the log already, and has had no need to claim the row since.
     is_reload: bool,
@@ -70,15 +71,18 @@ pub struct Anchoring {
 
 impl Anchoring {
     /// The first two are as for [`Restore::consult`]. `entropy` is random, and new for each start.
+    /// `address` names the database in the settings.
     pub fn new(
         testimony: Testimony,
         trusts_disk: bool,
         is_reload: bool,
         entropy: [u8; 32],
+        address: String,
     ) -> Self {
         Self {
             testimony,
             trusts_disk,
+            address,
             entropy: Digest::of(&[b"claims", &entropy]),
             is_reload,
             standing: Standing::Whole,
@@ -115,6 +119,7 @@ impl Anchoring {
 
     /// Takes the anchor's answer. Every record of `restore` has been replayed.
     pub fn on_row(&mut self, restore: &mut Restore, continuity: &mut Continuity, row: Row) -> Step {
+        restore.replay.locate_anchor(&self.address);
         if std::mem::take(&mut self.is_swapping)
             && let Some(holder) = restore.replay.hold(row)
         {

@@ -22,6 +22,11 @@ impl Validator {
     pub(crate) fn on_request(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
         let peer = peer.filter(|peer| *peer != self.replica.me());
         let lineup = lives::lineup_of(&request).filter(|_| self.replica.safety().has_lineups());
+        if let Some(peer) = peer.filter(|_| self.is_of_fences(&request)) {
+            // It has missed the roster, and would otherwise wait for our next turn to hear of it.
+            let ours = Request::Rosters(self.replica.safety().rosters().rank());
+            self.net.ask_at_once(&self.replica, peer, 0, ours);
+        }
         let served = self
             .admit(&request, peer)
             .and_then(|()| self.route(to, peer, request));
@@ -47,6 +52,15 @@ impl Validator {
             }
     }
 
+    /// Whether it is of the rules that version 2 has replaced here.
+    fn is_of_fences(&self, request: &Request) -> bool {
+        let is_of_tenures = matches!(
+            request,
+            Request::Tenure(_) | Request::Blob(ASK_SPELL | ASK_TENURES)
+        );
+        self.replica.safety().has_lineups() && (is_of_tenures || request.is_for_joining())
+    }
+
     /// Who may ask what, and when. Until it has caught up, a validator neither votes nor answers (P10).
     fn admit(&self, request: &Request, peer: Option<ValidatorId>) -> Result<(), RequestError> {
         use Request as R;
@@ -57,10 +71,7 @@ impl Validator {
 
         // Each version takes only its own requests. No fence could close a lineup, and no floor stands for a fence.
         let is_of_other_version = match self.replica.safety().has_lineups() {
-            true => {
-                request.is_for_joining()
-                    || matches!(request, R::Tenure(_) | R::Blob(ASK_SPELL | ASK_TENURES))
-            }
+            true => self.is_of_fences(request),
             false => request.names_a_lineup() || is_about_lives(request),
         };
         if is_of_other_version {

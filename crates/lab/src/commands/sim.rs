@@ -51,6 +51,9 @@ pub struct Args {
     /// Found the network in version 1, which has fences and tenures in place of lineups.
     #[arg(long)]
     fences: bool,
+    /// Found the network in version 1, and open version 2 in mid-run.
+    #[arg(long)]
+    upgrade: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -73,6 +76,7 @@ pub fn run(
         listed,
         rosters,
         fences,
+        upgrade,
         narrate,
     }: Args,
     json: bool,
@@ -95,6 +99,7 @@ pub fn run(
             listed,
             rosters,
             fences,
+            upgrade,
             narrate,
         },
     );

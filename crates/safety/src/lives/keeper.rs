@@ -3,10 +3,12 @@
 //! The witness follows one machine until it boots. A row follows whichever processes write to it, from one claim to the next.
 //! Neither knows what was signed under the other, or under another row. So a life has one keeper, from its admission to its end,
 //! and a start under any other takes a new life. That is all that adding, moving or dropping an anchor takes.
+//!
+//! A database can be moved by copying its files, and the row then shows nothing. So its address counts too.
 
 use crate::{Replay, Safety};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::Protocol;
+use lantern_protocol::{Digest, Protocol};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Keeper {
@@ -14,14 +16,19 @@ pub(super) enum Keeper {
     #[default]
     None,
     Witness,
-    /// The row, under this [claim](crate::anchor::Head::claim).
+    /// The row at one address, under one [claim](crate::anchor::Head::claim).
     Row(u64),
 }
 
 impl Safety {
     /// What follows the log of this process.
     pub(super) fn present_keeper(&self) -> Keeper {
-        (self.wal.anchored_mark()).map_or(Keeper::Witness, |mark| Keeper::Row(mark.claim))
+        (self.wal.anchored_mark())
+            .map_or(Keeper::Witness, |mark| Keeper::Row(self.row_of(mark.claim)))
+    }
+
+    fn row_of(&self, claim: u64) -> u64 {
+        claim ^ self.lives.own.anchors_address
     }
 
     /// Whether the network began under the older rules, so that other processes may have shared life 0.
@@ -31,11 +38,18 @@ impl Safety {
 
     /// Whether an earlier life of this log held a row under that `claim`. Such a row says nothing of a later life.
     pub(crate) fn has_left_row(&self, claim: u64) -> bool {
-        self.lives.own.state.left_rows.contains(&claim)
+        self.lives.own.state.left_rows.contains(&self.row_of(claim))
     }
 }
 
 impl Replay {
+    /// Says at which `address` this process finds its anchor. That comes before the row is judged.
+    pub fn locate_anchor(&mut self, address: &str) {
+        let hash = Digest::of(&[address.as_bytes()]).0;
+        let bytes = hash.first_chunk().expect("a hash has eight bytes");
+        self.safety.lives.own.anchors_address = u64::from_le_bytes(*bytes);
+    }
+
     /// Whether this start has the keeper of its life. A founder's first start gets one, if the witness says that it `is_whole`.
     pub fn has_its_keeper(&self, is_whole: bool) -> bool {
         match self.safety.lives.own.state.keeper {

@@ -33,7 +33,7 @@ pub struct LifeState {
     pub(super) admitted: Option<Signed<Life>>,
     /// The keeper of that life.
     pub(super) keeper: Keeper,
-    /// The claims of the rows that kept earlier lives.
+    /// The rows that kept earlier lives.
     pub(super) left_rows: Vec<u64>,
     /// Whether it voted as version 2 opened, and has yet to take on what any other process signed in life 0.
     pub(super) is_leaving: bool,
@@ -76,6 +76,8 @@ pub(super) struct Own {
     word: Word,
     /// Whether records may have been lost since this process last ran on the store.
     is_cut: bool,
+    /// A hash of where it finds its anchor.
+    pub anchors_address: u64,
     pub entropy: Digest,
 }
 

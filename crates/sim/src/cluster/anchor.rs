@@ -129,6 +129,25 @@ impl Cluster {
         self.name_anchor(validator);
     }
 
+    /// Gives a stopped process a database of its own, at the same address, with this `row`: a second primary.
+    pub fn split_anchor(&mut self, twin: Party, row: Row) {
+        self.set_up_anchor(twin);
+        self.server(twin).row = row;
+    }
+
+    /// Changes the address by which a stopped process finds its anchor, as after a move of the database's files.
+    pub fn rename_anchor(&mut self, validator: Party) {
+        self.host_mut(validator).database += 1;
+    }
+
+    /// Whose server a process reaches.
+    pub(super) fn anchor_of(&self, validator: Party) -> Party {
+        match self.anchors.contains_key(&validator) {
+            true => validator,
+            false => self.host(validator).id,
+        }
+    }
+
     /// Undoes [`Self::forget_anchor`].
     pub fn name_anchor(&mut self, validator: Party) {
         self.host_mut(validator).shuns_anchor = false;
@@ -268,7 +287,8 @@ impl Cluster {
         let host = self.host_mut(validator);
         let is_reload = !matches!(loaded.load, Load::Start);
         let entropy = loaded.identity.entropy;
-        let anchoring = Anchoring::new(host.testimony, host.trusts_disk, is_reload, entropy);
+        let (trusts_disk, address) = (host.trusts_disk, format!("database-{}", host.database));
+        let anchoring = Anchoring::new(host.testimony, trusts_disk, is_reload, entropy, address);
 
         // A snapshot of memory believes that it still holds the row.
         let believed = (loaded.restore.head()).filter(|_| matches!(loaded.load, Load::Memory(_)));
@@ -364,7 +384,7 @@ impl Cluster {
     }
 
     fn take_step(&mut self, validator: Party, step: Step, is_imagined: bool) {
-        let id = self.host(validator).id;
+        let id = self.anchor_of(validator);
         let follows_twin = self.server(id).last_holder != validator;
         let host = self.host_mut(validator);
         // Its twin may have voted, even if the row no longer shows that.
@@ -406,7 +426,7 @@ impl Cluster {
     }
 
     fn ask_anchor(&mut self, validator: Party, swap: Option<Swap>) {
-        let id = self.host(validator).id;
+        let id = self.anchor_of(validator);
         let latency = self.anchors[&id].latency;
         let [there, back] = [(); 2].map(|()| self.dice.within(1..=latency));
         let life = self.party_state(validator).life;

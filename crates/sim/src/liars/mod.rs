@@ -108,6 +108,7 @@ impl Kind {
             identity,
             dice,
             now: Time::default(),
+            has_lineups: false,
             said: VecDeque::new(),
         };
         match self {
@@ -171,6 +172,8 @@ struct Mouth {
     identity: Identity,
     dice: Dice,
     now: Time,
+    /// Whether the validator inside has opened version 2.
+    has_lineups: bool,
     said: VecDeque<Effect>,
 }
 
@@ -212,10 +215,6 @@ impl Mouth {
         )
     }
 
-    fn has_lineups(&self) -> bool {
-        self.identity.network.genesis().protocol() >= lantern_protocol::Protocol::LINEUPS
-    }
-
     /// A number near `truth`, or at an extreme.
     fn distort(&mut self, truth: u64) -> u64 {
         let near = self.dice.within(1..=20);
@@ -251,6 +250,7 @@ struct Liar {
 impl Machine for Liar {
     fn handle(&mut self, now: Time, input: Input) {
         self.mouth.now = now;
+        self.mouth.has_lineups = self.validator.safety().has_lineups();
         match &input {
             Input::Request(Caller { connection, .. }, ask) => {
                 self.lie

@@ -33,6 +33,8 @@ pub enum Step {
     Crash(ValidatorId),
     Wipe(ValidatorId),
     AwaitJoin(ValidatorId),
+    /// Begins or ends losing validators' requests to finish each other's locks.
+    KeepApart(bool),
     /// Adds the liars' votes to each batch, and shows a merchant one receipt from it, good or not. With
     /// `spendable`, the recipient counts on the money.
     Cash {
@@ -156,6 +158,10 @@ impl Plot {
                 scene
                     .to_read
                     .extend((0..scene.plan.wallets).filter(is_paid));
+            }
+            Step::KeepApart(is_so) => {
+                scene.kept_apart = scene.kept_apart + usize::from(is_so) - usize::from(!is_so);
+                scene.cluster.loses_finishing = scene.kept_apart > 0;
             }
             Step::Deliver => self.deliver(scene),
             Step::Wait(_)

@@ -130,14 +130,21 @@ fn across_crash(scene: &mut Scene, wallet: usize) -> Vec<Step> {
 }
 
 /// Holds a validator's vote while it loses its disk and recovers, seeing nothing. Then collects the rest of
-/// the old batch's votes, and a new vote for the rival. Only the fence stops this.
+/// the old batch's votes, and a new vote for the rival. Only the fence or the floor stops this.
+/// If the others have voted already, they would finish that lock long before they report it. So they may be kept apart.
 fn across_recovery(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     if scene.plan.forgetful.is_empty() {
         return across_crash(scene, wallet);
     }
     let victim = scene.dice.pick(&scene.plan.forgetful);
     scene.cluster.reach("vote_held_across_recovery");
-    twice(scene, wallet, victim, Step::Wipe(victim))
+    let mut steps = twice(scene, wallet, victim, Step::Wipe(victim));
+    if scene.dice.percent(50) {
+        let cashes = steps.iter().position(|it| matches!(it, Step::Cash { .. }));
+        steps.insert(cashes.expect("it cashes in"), Step::KeepApart(false));
+        steps.insert(0, Step::KeepApart(true));
+    }
+    steps
 }
 
 /// Asks `victim` for one vote before `blow` and one after. Its fellow voters for the first are asked either

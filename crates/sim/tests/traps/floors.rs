@@ -256,3 +256,25 @@ fn a_report_from_a_future_turn_holds_up_only_ballots_and_only_until_a_count_with
     cluster.heal();
     assert!(cluster.run_until(10 * TURN, is_open));
 }
+
+/// The liar claims just after a batch is made, which then takes so long to arrive.
+fn refusal_of_a_batch_that_takes(delay: u64) -> Option<RequestError> {
+    let mut cluster = with_the_liar(of_four());
+    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
+    lodge(&mut cluster, 0, LIAR, 5);
+    cluster.run(delay);
+    cluster.vote(0, &batch).err()
+}
+
+#[test]
+fn a_liars_claim_stops_no_batch_that_took_seven_seconds_to_arrive() {
+    assert_eq!(refusal_of_a_batch_that_takes(7_000), None);
+}
+
+/// Bug Z72.
+#[test]
+#[should_panic(expected = "a liar had a slow batch refused")]
+fn nor_one_that_took_nine() {
+    let refusal = refusal_of_a_batch_that_takes(9_000);
+    assert_eq!(refusal, None, "a liar had a slow batch refused");
+}

@@ -1,7 +1,7 @@
 //! Adding, moving and dropping an anchor under lineups. Validator 3 lies only by what the test signs for it.
 
 use super::{
-    anchors::bob_pays,
+    anchors::{bob_pays, votes_for},
     lives::{life, of_four, recovers},
     reboots::{reboot, spends_again},
     second_reading::{joins_unheard, pays_the_rival, pays_the_shop},
@@ -57,6 +57,11 @@ fn a_validator_that_drops_its_anchor_takes_a_new_life() {
 #[test]
 fn so_does_one_that_is_enrolled_in_another_anchor() {
     a_clone_from_before(|cluster| cluster.anchor(0));
+}
+
+#[test]
+fn so_does_one_whose_database_has_moved_with_all_its_files() {
+    a_clone_from_before(|cluster| cluster.rename_anchor(0));
 }
 
 #[test]
@@ -137,6 +142,54 @@ fn a_process_from_before_the_anchor_gives_only_void_votes() {
     pays_the_shop(&mut cluster, twin);
     cluster.divert(cluster.client(), 0);
     assert!(cluster.is_voting(0));
+    let is_paid = spends_again(&mut cluster, &[0, 2], &[LIAR]);
+    assert!(!is_paid, "money was spent twice");
+}
+
+/// Bug W30a. The first process runs on with the old primary, and reaches no peer. A clone starts on the promoted replica.
+#[test]
+fn of_two_processes_on_two_primaries_one_gives_only_void_votes() {
+    for mut cluster in anchored_networks() {
+        cluster.isolate(0);
+        cluster.run(1_000);
+        let (twin, backup) = (cluster.add_twin(0), cluster.disk(0).clone());
+        cluster.roll_back_in_silence(twin, backup);
+        cluster.reboot(twin);
+        cluster.split_anchor(twin, Row::Restored(cluster.anchor_row(0).head().unwrap()));
+        cluster.run(100);
+        let head = cluster.anchor_row(0).head();
+        ALL.iter().for_each(|&peer| cluster.divert(peer, twin));
+        joins_unheard(&mut cluster, twin);
+        pays_the_shop(&mut cluster, twin);
+
+        cluster.divert(cluster.client(), 0);
+        assert!(votes_for(&mut cluster, 0, RIVAL), "it has noticed nothing");
+        assert_ne!(cluster.anchor_row(0).head(), head);
+        let is_paid = spends_again(&mut cluster, &[0, 2], &[LIAR]);
+        assert!(!is_paid, "money was spent twice");
+    }
+}
+
+/// Bugs Z2270 and Z2271. The key has moved on. A standby has its first settings, whose table is empty again, and no store.
+#[test]
+fn a_standby_with_the_settings_of_a_former_anchor_voids_the_validator_it_replaces() {
+    let mut cluster = Cluster::anchored(founding_of_four().with_lineups());
+    cluster.crash(0);
+    cluster.set_up_anchor(0);
+    cluster.rename_anchor(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+    cluster.isolate(0);
+
+    let standby = cluster.add_twin(0);
+    cluster.wipe(standby);
+    cluster.split_anchor(standby, Row::Empty);
+    ALL.iter().for_each(|&peer| cluster.divert(peer, standby));
+    joins_unheard(&mut cluster, standby);
+    pays_the_shop(&mut cluster, standby);
+    cluster.divert(cluster.client(), 0);
+    assert!(votes_for(&mut cluster, 0, RIVAL), "it has noticed nothing");
     let is_paid = spends_again(&mut cluster, &[0, 2], &[LIAR]);
     assert!(!is_paid, "money was spent twice");
 }

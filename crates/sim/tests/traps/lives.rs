@@ -7,10 +7,10 @@ use super::{
 };
 use lantern_protocol::{
     Life, Lineup, Occasion,
-    wire::{Reply, Request, RequestError},
+    wire::{Delivery, Reply, Request, RequestError},
 };
 use lantern_sim::Party;
-use lantern_validator_rules::anchor::Row;
+use lantern_validator_rules::{DiskPressure, anchor::Row};
 
 pub(super) fn of_four() -> Cluster {
     let mut cluster = Cluster::new(founding_of_four().with_lineups());
@@ -443,4 +443,147 @@ fn a_superseded_process_and_a_doubter_of_four_need_nobody() {
     cluster.run(60_000);
     assert!(life(&cluster, 0) > Life::ZERO && life(&cluster, 1) > Life::ZERO);
     bob_pays(&mut cluster, HONEST);
+}
+
+/// `recover` was run by mistake, or a stray start took the row. Beside a dark validator, only the stronger word ends the wait.
+#[test]
+fn the_word_that_no_other_process_has_voted_undoes_a_loss_that_nothing_proves() {
+    let declared = |cluster: &mut Cluster| cluster.roll_back(0, cluster.disk(0).clone(), true);
+    let displaced = |cluster: &mut Cluster| {
+        let stray = cluster.add_twin(0);
+        cluster.wipe(stray);
+        cluster.start(stray);
+        assert!(cluster.run_until(20_000, |it| it.is_running(stray)));
+        cluster.crash(stray);
+    };
+    let mistakes: [(Cluster, fn(&mut Cluster)); 2] =
+        [(of_four(), declared), (anchored(), displaced)];
+    for (mut cluster, mistake) in mistakes {
+        [0, LIAR].into_iter().for_each(|id| cluster.crash(id));
+        mistake(&mut cluster);
+        cluster.start(0);
+        waits(&mut cluster, &[0]);
+        cluster.vouch_for_disk(0);
+        waits(&mut cluster, &[0]);
+        cluster.vouch_for_key(0);
+        joins(&mut cluster, 0);
+        bob_pays(&mut cluster, HONEST);
+    }
+}
+
+#[test]
+fn but_no_loss_that_the_witness_has_proved() {
+    let mut cluster = of_four();
+    let backup = cluster.disk(0).clone();
+    scatter(&mut cluster);
+    assert!(certify(&mut cluster, [(0, 0), (1, 1)], SHOP));
+    cluster.roll_back_in_silence(0, backup);
+    [2, LIAR].into_iter().for_each(|peer| cluster.mend(0, peer));
+    cluster.start(0);
+    cluster.run(1_000);
+    cluster.vouch_for_key(0);
+    waits(&mut cluster, &[0]);
+}
+
+/// Validator 1 alone has the lock, and no room for a vote.
+#[test]
+fn a_full_disk_takes_a_claim_and_reports_its_locks() {
+    let mut cluster = of_four();
+    cluster.loses_finishing = true;
+    assert!(certify(&mut cluster, [(0, 0), (1, 1)], SHOP));
+    cluster.cramp(1, DiskPressure::Full);
+    cluster.leave_room(1, 0);
+    assert!(cluster.validator(1).rejects_batches().is_some());
+    recovers(&mut cluster, 0);
+    let is_paid = certify(&mut cluster, [(0, 0), (2, 2)], RIVAL);
+    assert!(!is_paid, "money was spent twice");
+}
+
+/// The backup is of a store that has claimed, and whose claim was then admitted. It voted in that life, where no peer followed it.
+#[test]
+fn a_backup_from_the_middle_of_an_admission_does_not_go_on_with_its_claim() {
+    let mut cluster = of_four();
+    cluster.loses_finishing = true;
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.run(5_000);
+    let (backup, claimed) = (cluster.disk(0).clone(), life(&cluster, 0));
+    joins(&mut cluster, 0);
+    scatter(&mut cluster);
+    assert!(certify(&mut cluster, [(0, 0), (1, 1)], SHOP));
+
+    cluster.roll_back(0, backup, false);
+    cluster.heal();
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    assert!(life(&cluster, 0) > claimed);
+    let is_paid = certify(&mut cluster, [(0, 0), (2, 2)], RIVAL);
+    assert!(!is_paid, "money was spent twice");
+}
+
+/// Bug Z668. Two shares under one lineup, and the liar's, are a quorum.
+#[test]
+fn a_short_receipt_settles_though_its_signers_lose_their_disks_in_turn() {
+    let mut cluster = of_four();
+    let [paid, other] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, 0, to, 50));
+    cluster.collect(&cluster.batch(&[other]), &[2, 3], &[]);
+    let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
+    let shares = |cluster: &mut Cluster, signer, lineup: &Lineup| {
+        let occasion = match lineup.is_zero() {
+            true => Occasion::Dated(cluster.time(signer).wall),
+            false => Occasion::Lineup(lineup.clone()),
+        };
+        let request = Request::Shorten(receipt.clone().into(), occasion);
+        cluster.ask(signer, request).unwrap() == Reply::Delivered(Delivery::Settled)
+    };
+    let forgets = |cluster: &mut Cluster, signer| {
+        cluster.wipe(signer);
+        cluster.heal();
+        recovers(cluster, signer);
+    };
+
+    // Nobody adds to a share whose transfer was forgotten.
+    for signer in [0, 1] {
+        cluster.isolate(signer);
+        let lineup = cluster.lineup();
+        assert!(shares(&mut cluster, signer, &lineup));
+        forgets(&mut cluster, signer);
+        for &peer in ALL {
+            assert!(!shares(&mut cluster, peer, &lineup), "{peer} adds a share");
+            assert_eq!(cluster.account(peer, SHOP).balance, 0);
+        }
+    }
+
+    scatter(&mut cluster);
+    let lineup = cluster.lineup();
+    assert!(shares(&mut cluster, 0, &lineup) && shares(&mut cluster, 1, &lineup));
+    [0, 1].into_iter().for_each(|it| forgets(&mut cluster, it));
+    settles(&mut cluster, HONEST, SHOP, 50);
+}
+
+/// No clock is near another's, or stays as it is, while a twin takes over and a peer then loses its disk.
+#[test]
+fn twins_spend_nothing_twice_whatever_each_clock_says() {
+    for clocks in [
+        [DAY, -DAY, 0, DAY],
+        [-DAY, DAY, DAY, DAY],
+        [0, -DAY, DAY, 0],
+    ] {
+        let mut cluster = of_four();
+        cluster.isolate(0);
+        let twin = cluster.add_twin(0);
+        cluster.replace_machine(twin, 0);
+        for (party, ahead) in [twin, 1, 2, LIAR].into_iter().zip(clocks) {
+            cluster.unpin_clock(party);
+            cluster.skew(party, ahead);
+            cluster.divert(party, twin);
+        }
+        cluster.start(twin);
+        joins(&mut cluster, twin);
+        cluster.run(1_000);
+        recovers(&mut cluster, 1);
+        ([twin, 1, 2, LIAR].into_iter()).for_each(|it| cluster.skew(it, 0));
+        cluster.run(10_000);
+        only_the_twin_pays(&mut cluster, twin);
+    }
 }

@@ -189,3 +189,24 @@ fn gateways_pay_and_look_up_across_the_switch() {
     assert_eq!(answer, Err(Code::NotFound.into()));
     assert_eq!(cluster.violations(), [""; 0]);
 }
+
+/// Its peers told it of the roster while it was away, and tell it again only in the next turn.
+#[test]
+fn a_recovery_by_fences_that_begins_after_the_switch_hears_of_it_at_once() {
+    const TURN: u64 = 600_000;
+    let parameters = Parameters {
+        checkpoint_turn_ms: TURN,
+        ..Parameters::default()
+    };
+    let founding = lantern_sim::under_fences(|| Founding::new(4, &[100, 100], parameters));
+    let mut cluster = Cluster::new(founding);
+    cluster.run(TURN - cluster.time(0).wall % TURN);
+    approve(&mut cluster);
+    all_vote_in_version_2(&mut cluster);
+    cluster.approve(0, None);
+    cluster.run(15_000);
+    cluster.wipe(0);
+    cluster.start(0);
+    assert!(cluster.run_until(3_000, |it| has_lineups(it, 0)));
+    joins(&mut cluster, 0);
+}
