@@ -316,8 +316,20 @@ fn records_keep_their_bytes() {
         Record::Established(true),
         Record::Alone(lantern_protocol::time::WallTime(7)),
         Record::Reported(vec![(3, lantern_protocol::time::WallTime(7))]),
-        // Its fields are private: no admitted claim, an anchor, one claim since, a jump, and a closed turn.
-        Record::Life(decode(&encode(&(0u8, true, vec![9u64], 2u8, 7u64))).unwrap()),
+        // Its fields are private: no admitted claim, a row for its keeper, a row that it has left, that it is leaving life 0,
+        // one claim since, a jump, and a closed turn.
+        Record::Life(
+            decode(&encode(&(
+                0u8,
+                (2u8, 5u64),
+                vec![4u64],
+                true,
+                vec![9u64],
+                2u8,
+                7u64,
+            )))
+            .unwrap(),
+        ),
     ];
 
     let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established Alone Reported Floors Life);

@@ -227,6 +227,22 @@ fn a_lost_store_jumps_though_it_is_shown_nothing() {
     assert!(claiming(Lost).life().unwrap().number() >= 1 << 44);
 }
 
+/// Otherwise the lower one's next life could pass the other, and a word about its disk would undo a takeover.
+#[test]
+fn two_stores_that_jump_from_one_floor_seldom_land_within_a_step() {
+    let jump = |secret| {
+        let mut safety = claiming(Lost);
+        safety.lives = super::Lives::new(&[secret]);
+        safety.judge_life(false, Word::None);
+        safety.raise_floor(Instant::ZERO, &claim(0, 1 << 50));
+        safety.claim_life();
+        safety.life().unwrap().number()
+    };
+    // About one pair in 2¹⁵ does tie, and by chance the secrets 1 and 2 are such a pair.
+    let ties = (0..100).filter(|&secret| jump(secret).abs_diff(jump(secret + 1)) <= 1 << 28);
+    assert_eq!(Vec::from_iter(ties), [1]);
+}
+
 #[test]
 fn a_count_on_a_word_does_not_reopen_a_turn() {
     let mut safety = claiming(Vouched);

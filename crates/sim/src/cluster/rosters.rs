@@ -134,6 +134,24 @@ impl Cluster {
         self.answer(liar, connection, &ReplyFrame { id: 0, reply });
     }
 
+    /// Under lineups, a validator's ballot in its own tally may leave only inside the proof.
+    pub(super) fn watch_own_ballot(&mut self, from: Party, proved: &ProvedRoster) {
+        let signer = self.host(from).id;
+        if let Some(own) = proved.signatures.iter().find(|it| it.signer == signer) {
+            let statement = Ballot {
+                lineup: proved.lineup,
+                ..proved.roster.ballot(proved.turn, proved.step)
+            };
+            let signature = own.signature;
+            let signed = Signed {
+                signer,
+                statement,
+                signature,
+            };
+            self.watch_ballot(from, &signed);
+        }
+    }
+
     pub(super) fn watch_ballot(&mut self, from: Party, signed: &Signed<Ballot>) {
         let (signer, ballot) = (signed.signer, signed.statement);
         if !self.is_watched(from) {

@@ -1,4 +1,4 @@
-//! Rosters on a network that was founded before lanes: operators who disagree, a liar who helps both sides, and lost disks.
+//! Rosters, with lineups and on a network that was founded before lanes: operators who disagree, a liar who helps both sides, and lost disks.
 
 use super::*;
 use lantern_protocol::{
@@ -10,7 +10,15 @@ use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 const TURN: u64 = 3_000;
 
 fn old_network() -> Cluster {
-    Cluster::new(founding_of_four().without_thaws())
+    Cluster::new(oldest(founding_of_four()))
+}
+
+/// Under fences, it is from before lanes too.
+fn oldest(founding: Founding) -> Founding {
+    match founding.has_lineups() {
+        true => founding,
+        false => founding.without_thaws(),
+    }
 }
 
 fn rivals(cluster: &Cluster) -> [Roster; 2] {
@@ -78,6 +86,7 @@ fn hush(cluster: &mut Cluster, validators: &[ValidatorId]) {
     (validators.iter()).for_each(|&id| cluster.wrap(id, |inner| Box::new(Discreet(inner))));
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn beside_a_dark_validator_operators_who_have_split_revoke_and_converge() {
     let mut cluster = with_the_liar(old_network());
@@ -100,6 +109,7 @@ fn beside_a_dark_validator_operators_who_have_split_revoke_and_converge() {
     opens(&mut cluster, HONEST, &b);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_bond_that_one_validator_is_shown_must_be_finished_though_operators_have_switched() {
     let mut cluster = with_the_liar(old_network());
@@ -133,6 +143,7 @@ fn a_roster_that_every_honest_operator_has_revoked_never_opens() {
     );
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_validator_that_alone_holds_a_bond_gives_way_to_a_later_one() {
     let mut cluster = with_the_liar(old_network());
@@ -152,6 +163,7 @@ fn a_validator_that_alone_holds_a_bond_gives_way_to_a_later_one() {
     opens(&mut cluster, HONEST, &b);
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_lost_disk_gets_its_bond_back_from_a_report() {
     let mut cluster = old_network();
@@ -173,6 +185,7 @@ fn a_lost_disk_gets_its_bond_back_from_a_report() {
     assert_eq!(bond(&cluster, 0), Some(&a));
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_report_does_not_count_until_the_rosters_before_its_proof_have_come() {
     let mut cluster = old_network();
@@ -189,6 +202,7 @@ fn a_report_does_not_count_until_the_rosters_before_its_proof_have_come() {
     assert_eq!(cluster.rosters(0).id(), second.id());
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn no_crash_reboot_or_lost_disk_between_any_two_steps_makes_a_fork() {
     let faults: [fn(&mut Cluster, lantern_sim::MemoryDisk); 4] = [
@@ -205,7 +219,7 @@ fn no_crash_reboot_or_lost_disk_between_any_two_steps_makes_a_fork() {
     ];
     for found in [Cluster::new, Cluster::anchored] {
         for (fault, moment) in faults.iter().flat_map(|it| (0..6).map(move |at| (it, at))) {
-            let mut cluster = found(founding_of_four().without_thaws());
+            let mut cluster = found(oldest(founding_of_four()));
             cluster.wrap(LIAR, |honest| honest);
             let ([a, b], backup) = (rivals(&cluster), cluster.disk(0).clone());
 
@@ -242,6 +256,7 @@ fn no_crash_reboot_or_lost_disk_between_any_two_steps_makes_a_fork() {
     }
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_long_chain_outlives_pruning_and_reaches_a_validator_that_slept_or_lost_its_disk() {
     let mut cluster = old_network();
@@ -265,6 +280,7 @@ fn a_long_chain_outlives_pruning_and_reaches_a_validator_that_slept_or_lost_its_
     assert_eq!(cluster.rosters(0).id(), last.id());
 }
 
+#[apply(in_version_1)]
 #[test]
 fn once_a_roster_brings_in_lanes_a_validator_that_knows_nothing_of_them_follows_no_feed() {
     let mut cluster = with_the_liar(old_network());
@@ -285,6 +301,7 @@ fn once_a_roster_brings_in_lanes_a_validator_that_knows_nothing_of_them_follows_
 }
 
 /// Bug Z461. Operators always turn to the draft of the latest bond. Before the last has, the liar shows one for its rival.
+#[apply(in_both_versions)]
 #[test]
 fn bonds_that_a_liar_has_put_by_do_not_keep_operators_switching_for_ever() {
     let mut cluster = with_the_liar(old_network());
@@ -308,6 +325,7 @@ fn bonds_that_a_liar_has_put_by_do_not_keep_operators_switching_for_ever() {
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
+#[apply(in_version_1)]
 #[test]
 fn a_liar_that_never_stops_asking_for_fences_holds_up_no_roster() {
     let founding = Founding::new(4, &[100], Parameters::default()).without_thaws();
@@ -337,6 +355,7 @@ fn a_liar_that_never_stops_asking_for_fences_holds_up_no_roster() {
 }
 
 /// Bug Z460.
+#[apply(in_version_1)]
 #[test]
 fn a_plain_read_shows_a_later_lane_only_to_a_reader_that_knows_of_lanes() {
     let mut cluster = old_network();
@@ -352,6 +371,7 @@ fn a_plain_read_shows_a_later_lane_only_to_a_reader_that_knows_of_lanes() {
 }
 
 /// Bug Z1011.
+#[apply(in_both_versions)]
 #[test]
 fn a_draft_that_was_backed_on_fast_clocks_opens_once_they_are_set() {
     for restarts in [false, true] {
@@ -375,6 +395,7 @@ fn a_draft_that_was_backed_on_fast_clocks_opens_once_they_are_set() {
 }
 
 /// U55. Only the liar sees the commitments, so no honest validator learns that the first draft is final.
+#[apply(in_both_versions)]
 #[test]
 fn validators_that_have_committed_in_secret_back_no_rival() {
     let mut cluster = with_the_liar(old_network());
