@@ -448,7 +448,7 @@ fn a_superseded_process_and_a_doubter_of_four_need_nobody() {
 /// `recover` was run by mistake, or a stray start took the row. Beside a dark validator, only the stronger word ends the wait.
 #[test]
 fn the_word_that_no_other_process_has_voted_undoes_a_loss_that_nothing_proves() {
-    let declared = |cluster: &mut Cluster| cluster.roll_back(0, cluster.disk(0).clone(), true);
+    let declared: fn(&mut Cluster) = |cluster| cluster.roll_back(0, cluster.disk(0).clone(), true);
     let displaced = |cluster: &mut Cluster| {
         let stray = cluster.add_twin(0);
         cluster.wipe(stray);
@@ -456,9 +456,7 @@ fn the_word_that_no_other_process_has_voted_undoes_a_loss_that_nothing_proves() 
         assert!(cluster.run_until(20_000, |it| it.is_running(stray)));
         cluster.crash(stray);
     };
-    let mistakes: [(Cluster, fn(&mut Cluster)); 2] =
-        [(of_four(), declared), (anchored(), displaced)];
-    for (mut cluster, mistake) in mistakes {
+    for (mut cluster, mistake) in [(of_four(), declared), (anchored(), displaced)] {
         [0, LIAR].into_iter().for_each(|id| cluster.crash(id));
         mistake(&mut cluster);
         cluster.start(0);
