@@ -17,6 +17,8 @@
 //! - [`moves`] has a key that goes from anchor to anchor, and the files that it leaves behind.
 //! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`lineups`] has lives, floors, the three counts and new keys, among four to eight.
+//! - [`keepers`] has the witness and the rows that keep a life to one history, as anchors are added, moved and dropped.
+//! - [`names`] has a seat that leaves life 0 while it votes, beside a twin.
 //! - [`ballots`] has the choice of a roster, across lives.
 //! - [`shares`] has the shares of a short receipt, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
@@ -26,7 +28,7 @@
 //! counterexample, which shows both that the rule is needed and that the model can fail.
 //!
 //! These are models written from the rules of a validator, not their code, which the simulator runs.
-//! They leave out paging, timers, floods, clocks that step back, and the witness, which only picks the kind of start.
+//! They leave out paging, timers, floods, and clocks that step back.
 
 pub mod anchor;
 mod attack;
@@ -35,9 +37,11 @@ pub mod checkpoints;
 pub mod credits;
 pub mod denials;
 pub mod doubt;
+pub mod keepers;
 pub mod lanes;
 pub mod lineups;
 pub mod moves;
+pub mod names;
 pub mod parts;
 pub mod payments;
 pub mod rivals;

@@ -1,0 +1,48 @@
+//! What `lineups.rs` takes for granted: a life has one history, and a seat that has left life 0 is rid of its twins.
+
+use lantern_model::{Finding, keepers, names};
+
+fn holds(finding: Finding) {
+    assert_eq!(finding.schedule, None);
+    println!("holds in all {} states", finding.states);
+}
+
+fn breaks(flaw: impl std::fmt::Debug, finding: Finding) {
+    let schedule = finding.schedule;
+    println!(
+        "{flaw:?}: {}",
+        schedule.unwrap_or_else(|| panic!("{flaw:?} holds"))
+    );
+}
+
+#[test]
+fn a_life_has_one_history() {
+    holds(keepers::Case(None).attack());
+}
+
+#[test]
+fn each_rule_of_keepers_is_needed_and_each_limit_is_real() {
+    use keepers::Flaw::*;
+    for flaw in [
+        FounderHasNoKeeper,
+        IgnoresAddress,
+        AnyRowLeavesAWitness,
+        WitnessGoesBack,
+        RowGoesBack,
+    ] {
+        breaks(flaw, keepers::Case(Some(flaw)).attack());
+    }
+}
+
+#[test]
+fn no_vote_after_leaving_life_0_has_a_rival() {
+    holds(names::Case(None).attack());
+}
+
+#[test]
+fn each_rule_of_names_is_needed_and_the_race_is_real() {
+    use names::Flaw::*;
+    for flaw in [NeedsNoDenials, AdoptsNoLocks, OneReportFewer, Race] {
+        breaks(flaw, names::Case(Some(flaw)).attack());
+    }
+}
