@@ -1,6 +1,10 @@
 # A6: A standby that never voted, and one emptied row, stop four validators
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed in version 2.**
+
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** A process that a claim has replaced doubts, and is not lost. So count b admits it and the doubter together. `a_replaced_process_and_a_doubter_of_four_need_nobody` passes. A network has this bug until it opens version 2.
+
+The rest of this page is from before lineups.
 
 ## How it showed
 

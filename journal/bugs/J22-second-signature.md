@@ -1,6 +1,28 @@
 # J22: After a lost disk, a validator may sign a second transfer where its first vote can never count
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **A limit, by the proof below.**
+
+## The proof, for a second reader
+
+**The claim.** In any design whose vote takes one round trip, a validator that loses its store may sign a rival of a vote that it gave.
+
+1. A sender gets A's vote for T, and shows it to nobody. A then loses its store.
+2. A loses its store at that same moment, and was never asked.
+
+Nobody but the sender can tell the two apart. In the second, the sender's next payment must get A's vote once A has recovered, since `f` others may go dark. So a rival of T gets that vote in the first.
+
+*Its store* here is every place to which a validator writes a vote before that leaves. An earlier reader objected that an anchor could hold the locks. That would make the anchor a second half of the store, and the proof then holds for the loss of both.
+So a design can make this fault rarer, but cannot survive it. Ours leaves the number of copies to the operator, who can mirror the volume. Its anchor holds one hash, and not 150,000 locks a second.
+
+**It does no harm.** The two votes are by different lives, under different lineups, and the first lineup is void at `r` peers before the second vote. So no second certificate can form.
+
+`a_vote_that_only_its_sender_saw_can_never_count_once_its_disk_is_lost`, in `traps/amnesia.rs`, checks that. The expected failure at the end of that file shows the second signature.
+
+No model but its author has checked this proof.
+
+## Before that
+
+The rest of this page is from before lineups.
 
 **Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** It is [a stated limit](../../docs/security.md#old-and-lost-disks). Its test checks that the first vote can never count. The rest of this page is from before.
 

@@ -129,8 +129,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [J19](J19-slow-drains.md) | 3 | A backlog sometimes drains more slowly than its scenario allows | Open |
 | [J20](J20-image-never-built.md) | 3 | The container image has never been built | Withdrawn |
 | [J21](J21-split-vote-read.md) | 3 | A read does not count an equivocator's withheld certificate when the votes are split | No fix is possible |
-| [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | Open |
-| [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | Fixed for a reboot with an anchor, and where `n > 3f + 1`; a stated limit otherwise |
+| [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | A limit, by a proof of 2027-01-10 |
+| [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | A limit, by a proof of 2027-01-10 |
 | [Z1](Z1-checking-a-scenario-took-ports.md) |  | Merely checking a scenario needed hundreds of free ports in a row | Fixed |
 | [Z2](Z2-an-archive-stays-behind.md) |  | An archive that waited in vain for its receipts stayed behind | Fixed |
 | [Z3](Z3-a-liar-keeps-an-archive-waiting.md) |  | A liar could keep an archive behind for ten minutes, and payments with it | Fixed |
@@ -267,7 +267,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z192](Z192-a-reboot-halts-the-treasury.md) |  | After a reboot, the merchant service sends nothing until its operator resumes it | Fixed |
 | [Z193](Z193-an-instance-that-returns-alone.md) |  | A merchant instance that returns alone does not take over | Fixed |
 | [Z194](Z194-every-gateway-hides-a-payment.md) |  | If every gateway hides a payment from a busy shop, its invoice expires | Fixed |
-| [Z200](Z200-power-cuts-in-quick-succession.md) |  | Power cuts in quick succession leave no time to pay | Fixed with anchors; a stated limit without |
+| [Z200](Z200-power-cuts-in-quick-succession.md) |  | Power cuts in quick succession leave no time to pay | Fixed in version 2 |
 | [Z201](Z201-each-install-begins-the-doubt-again.md) |  | With checkpoints every few seconds, a rebooted validator may never vote | Fixed |
 | [Z205](Z205-a-link-that-closes-at-long-requests.md) |  | A link that is closed at each longer request keeps a validator behind | Fixed |
 | [Z217](Z217-tests-that-look-too-soon.md) |  | Tests of the demo and of the browser wallet looked too soon | Fixed |
@@ -294,11 +294,11 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z272](Z272-a-full-disk-holds-up-a-reboot-of-all.md) |  | One full disk that is behind keeps a rebooted network of four from voting | Fixed |
 | [Z275](Z275-a-pause-on-a-fast-clock.md) |  | On a fast clock, a pause still used up the time in which voters are asked | Fixed |
 | [Z280](Z280-a-step-back-in-the-last-seconds.md) |  | A step back of the clock used up the last 3 s of a doubt | Fixed |
-| [Z281](Z281-all-reboot-on-a-fast-clock.md) |  | Validators that reboot together on a fast clock do not vote once it is set | Fixed with anchors, and without if clocks are set during the doubt |
+| [Z281](Z281-all-reboot-on-a-fast-clock.md) |  | Validators that reboot together on a fast clock do not vote once it is set | Fixed in version 2 |
 | [Z300](Z300-trust-disk-and-an-accepted-loss.md) |  | With `trust_disk`, an accepted loss did without the locks that survived | Fixed |
 | [Z301](Z301-disks-that-fail-in-turn.md) |  | Disks that fail in turn count against a doubt as if they had failed at once | Fixed |
 | [Z302](Z302-a-restored-row-and-a-displaced-process.md) |  | A restored row lets a displaced process vote again | Fixed |
-| [Z400](Z400-a-restored-row-and-a-whole-copy.md) |  | A restored row vouches for a store whose whole copy has voted | Partly fixed |
+| [Z400](Z400-a-restored-row-and-a-whole-copy.md) |  | A restored row vouches for a store whose whole copy has voted | A limit, by a proof of 2027-01-10 |
 | [Z401](Z401-a-reporter-forgets-a-successor.md) |  | A peer that loses its disk forgets a successor | Fixed |
 | [Z402](Z402-a-key-file-from-before-enrolment.md) |  | A key file from before enrolment runs with no anchor | Fixed |
 | [Z320](Z320-a-crawl-after-an-opening.md) |  | Payments that were sent with an opening went one at a time | Fixed |
@@ -383,7 +383,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [A2](A2-an-archive-skips-receipts.md) | 1 | An archive with a damaged blob skipped receipts for good | Fixed |
 | [A3](A3-one-bit-deletes-a-log.md) | 1 | One bad bit in an old segment's table deleted the whole log | Fixed |
 | [A4](A4-accounts-gives-the-genesis-balances-with.md) | 2 | `/accounts` gives the genesis balances, with status 200, while a validator recovers | Fixed |
-| [A6](A6-a-dead-standby-and-an-emptied-row.md) | 2 | A standby that never voted, and one emptied row, stop four validators | Open |
+| [A6](A6-a-dead-standby-and-an-emptied-row.md) | 2 | A standby that never voted, and one emptied row, stop four validators | Fixed in version 2 |
 | [A7](A7-ready-says-voting-while-a-slow.md) | 2 | `/ready` says `voting` while a slow clock makes the validator refuse every batch | Fixed |
 | [A8](A8-with-a-clock-6-s-fast.md) | 3 | With a clock 6 s fast, a validator votes until it is restarted beside a dark peer, and then never | Fixed |
 | [A9](A9-a-refetch-forgets-rosters.md) | 2 | A validator with a damaged blob dialled only old addresses | Fixed |
@@ -493,11 +493,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [T16](T16-approving-a-payout-that-has-just.md) | 3 | Approving a payout that has just been cancelled gives no message | Fixed |
 | [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Fixed |
 | [U1](U1-resuming-after-a-loss-can-pay-twice.md) | 1 | Resuming after a loss can pay twice | Fixed |
-| [U2](U2-a-twin-goes-unnoticed.md) | 1 | With no anchor, a twin votes beside the validator, and nothing notices | Partly fixed |
-| [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | Partly fixed |
+| [U2](U2-a-twin-goes-unnoticed.md) | 1 | With no anchor, a twin votes beside the validator, and nothing notices | Fixed in version 2 |
+| [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | A limit, by a proof of 2027-01-10 |
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
 | [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | Open |
-| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Partly fixed |
+| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed in version 2 |
 | [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | Open |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
 | [U9](U9-going-back-to-the-first-release.md) | 2 | going back to 0.1.0 can spend money twice | Open |
@@ -525,7 +525,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U35](U35-risky-defaults.md) | 3 | some defaults carry risk | Not shown to be a bug |
 | [U36](U36-a-mass-reboot-beside-a-dark-validator.md) | 2 | with no anchors, a mass reboot beside one dark validator waits for operators | A limit |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
-| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | Open |
+| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit, by a proof of 2027-01-10 |
 | [U39](U39-a-partial-upgrade-strands-a-validator.md) | 2 | a partial upgrade from `8cf3c353` can strand a validator | Open |
 | [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Open |
 | [U41](U41-payouts-wait-for-a-write-off.md) | 3 | Payouts wait for an operator once an earlier one's receipt is gone | Open |
@@ -553,11 +553,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U66](U66-failing-syncs-and-power-cuts.md) | 3 | No test failed a sync, or cut a shop's power | Partly fixed |
 | [U67](U67-parsers-that-were-not-fuzzed.md) | 3 | Some parsers were not fuzzed | Partly fixed |
 | [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
-| [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | Partly fixed |
+| [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | A limit, by a proof of 2027-01-10 |
 | [V1b](V1b-eighteen-old-disks.md) | 1 | Among 100 validators, 18 old disks were enough to spend twice | Fixed |
 | [W27](W27-two-devices-split-the-votes.md) | 2 | two honest devices split the votes, and money is held | Open |
-| [W30a](W30a-two-primaries.md) | 1 | With two primaries, two processes with one key both vote | Partly fixed |
-| [W30b](W30b-a-copy-from-before-enrolment-votes-on.md) | 1 | A copy from before enrolment goes on voting | Partly fixed |
+| [W30a](W30a-two-primaries.md) | 1 | With two primaries, two processes with one key both vote | Fixed in version 2 |
+| [W30b](W30b-a-copy-from-before-enrolment-votes-on.md) | 1 | A copy from before enrolment goes on voting | Fixed in version 2 |
 | [W32](W32-no-room-for-a-witness.md) | 2 | A subscriber whose honest gateway is full can miss a payment | Fixed |
 | [Y3](Y3-two-columns-of-addresses.md) | 1 | A file with two columns of addresses paid the wrong one | Fixed |
 | [Y4](Y4-withdraw-blamed-the-wrong-row.md) | 1 | Python's `withdraw` blamed a row that was paid, and hid that 1,000 were | Fixed |
@@ -732,9 +732,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1662](Z1662-own-payment-cuts-off-its-receipt.md) | 2 | on a slow link, a payment that closed its own invoice timed out | Fixed |
 | [Z1670](Z1670-a-restart-blinds-the-lookout.md) | 1 | A restart just before a standby's fence blinded the lookout | Fixed |
 | [Z1671](Z1671-an-undated-key-is-not-barred.md) | 1 | A stale key file that an older build enrolled was not barred | Fixed |
-| [Z1672](Z1672-a-stray-start-stops-payments.md) | 2 | Beside `f` dark validators, a twin that never voted stops payments | Open |
+| [Z1672](Z1672-a-stray-start-stops-payments.md) | 2 | Beside `f` dark validators, a twin that never voted stops payments | Fixed in version 2; the rest is a limit |
 | [Z1673](Z1673-a-fast-clock-blinds-the-lookout.md) | 1 | After a recovery that began on a fast clock, the lookout ignored a twin | Fixed |
-| [Z1674](Z1674-a-switchover-stops-payments.md) | 2 | Beside `f` dark validators, a clean switchover of an anchor stops payments | Open |
+| [Z1674](Z1674-a-switchover-stops-payments.md) | 2 | Beside `f` dark validators, a clean switchover of an anchor stops payments | A limit, by a proof of 2027-01-10 |
 | [Z1675](Z1675-setup-renews-a-stale-key.md) | 1 | `lantern anchor setup` lifted the bar on a stale key file | Fixed |
 | [Z1676](Z1676-a-second-upgrade-is-a-doubt.md) | 2 | Going back to `619b9194` and upgrading again passed for a restored row | Fixed |
 | [Z1677](Z1677-an-empty-standby-wins-a-switchover.md) | 2 | After a switchover, a standby with no store took the key from a whole log | Fixed |
@@ -849,8 +849,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2103](Z2103-an-outage-lengthens-a-frozen-backoff.md) | 2 | After a one-way cut, a certified transfer stays missed, and an abandoned opening stuck, for ten minutes | Fixed |
 | [Z2101](Z2101-an-undelivered-credit-is-called-no-funds.md) | 3 | Just after validators lose each other, money whose receipt is undelivered is called `insufficient_funds` | Fixed |
 | [Z2104](Z2104-a-late-batch-locks-a-refused-transfer.md) | 2 | A transfer that got `insufficient_funds` is paid unasked, or the gateway forwards its rival | Fixed |
-| [Z2270](Z2270-a-stale-row-lets-anchor-enrol-skip-its.md) | 1 | A stale row lets `anchor enrol` skip its check. With one liar, a slot gets two receipts | Open |
-| [Z2271](Z2271-a-key-file-whose-anchor-was-left-on.md) | 1 | A key file whose anchor was left on `619b9194` can vote after the upgrade. With one liar, a slot gets two receipts | Open |
 | [Z2280](Z2280-after-an-accepted-loss-whose-slot-is-spent.md) | 2 | After an accepted loss whose slot is spent again, a shop's later invoices are held, and never expire | Fixed |
 | [Z2281](Z2281-refund-late-never-refunds-an-invoice-that-was.md) | 3 | `refund_late` never refunds an invoice that was cancelled during an outage | Fixed |
 | [Z2141](Z2141-after-an-accepted-loss-one-store-from-before.md) | 1 | After an accepted loss, one store from before it reverses later payments at every validator | Closed, but where an earlier release accepted a loss |

@@ -1,6 +1,33 @@
 # U3: An anchor that goes back with the disk vouches for it
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **A limit, by the proof below.**
+
+## The proof, for a second reader
+
+**The claim.** No design that keeps P5 through a power cut is safe beside `f` liars if a validator's disk and its anchor's files both go back. A, B and C are honest, and L may lie. At other sizes B, C and L are `f` validators each.
+
+1. Images of both are taken at time `t`. A certifies T with B and L, and no message about it reaches C. Both images are put back, and both machines boot. B's messages are slow from then on.
+2. Both machines lose power at `t`, and boot at the same time as in 1. B is dark, L is honest, and nobody has seen T.
+
+In the second history A, C and L must certify a payment in T's slot, within some time. In the first, B is slow for just that long, and every bit that A and C can read is the same. A third record would only move the claim: it holds for whichever set of records a design writes.
+
+**Copies that are not images.** The fault includes exact images, so no design can promise safety under it. A design can only catch some of its other forms, and ours catches these:
+
+| The anchor comes back by | Caught by |
+|---|---|
+| A dump, logical replication, a promotion, or a recovery to a point in time | The row's stamp, but for one time in a million |
+| A base backup or a copy of its files, at another address | The life's keeper, which includes the address |
+| The same, at the same address, with no promotion | Nothing. It differs from a crash only in its files' identities, which the anchor's role may not read |
+
+A row with no stamp now counts as restored. In each case the disk must be an exact image too, or the witness or the `home` file gives it away.
+
+`nor_does_one_that_goes_back_with_the_files_of_its_anchors_server`, in `traps/amnesia.rs`, shows the limit, as does `RowGoesBack` in the model of keepers.
+
+No model but its author has checked this proof.
+
+## Before that
+
+The rest of this page is from before lineups.
 
 ## How it showed
 

@@ -1,6 +1,24 @@
 # U38: if more than `f` disks are lost at once, none recovers by itself
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **A limit, by the proof below.**
+
+## The proof, for a second reader
+
+**The claim.** Among `3f + 1`, no safe design lets the network go on by itself once `f + 1` validators have lost their stores.
+
+1. Those `f + 1` and `f` liars certify T. The payee keeps the receipt, and no message about it reaches another validator. All `f + 1` lose their stores, and the liars act as if they had seen nothing.
+2. They lose their stores, nobody lies, and nobody has seen T.
+
+Every honest validator sees the same in both. If a payment in T's slot is certified in 2, it is in 1. [Founding again](../../docs/founding-again.md) is the operators' word that such a receipt is given up.
+
+*Its store* here is every place to which a validator writes a vote before that leaves. An earlier reader objected that an anchor could hold the locks. That would make the anchor a second half of the store, and the proof then holds for the loss of both.
+So a design can make this fault rarer, but cannot survive it. Ours leaves the number of copies to the operator, who can mirror the volume. Its anchor holds one hash, and not 150,000 locks a second.
+
+No model but its author has checked this proof.
+
+## Before that
+
+The rest of this page is from before lineups.
 
 ## How it showed
 

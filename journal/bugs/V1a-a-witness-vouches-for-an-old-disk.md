@@ -1,6 +1,30 @@
 # V1a: With no anchor, a witness vouches for a disk that has forgotten votes
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **A limit, by the proof below.**
+
+## The proof, for a second reader
+
+**The claim.** No design that keeps P5 is safe beside `f` liars if a validator's whole machine goes back: its disk, and whatever else it writes there. An anchor is a record *off* that machine, so it is outside the claim. A, B and C are honest, and L may lie. At other sizes B, C and L are `f` validators each.
+
+1. An image of A's machine is taken at time `t`. A certifies T with B and L, and no message about it reaches C. The image is resumed at `t′`. B's messages are slow from then on. L acts as if nothing had happened.
+2. A is paused from `t` to `t′`. B is dark from `t`, and L is honest. Nobody has seen T.
+
+In the second history one validator is faulty, so P5 has A, C and L certify a payment U in T's slot, within some time. In the first, B is slow for just that long. A's memory, disk, clocks and messages are then the same in both, and so are C's. So they certify U there too.
+
+That covers a design that watches for a jump of its clock, since the pause has the same jump. It covers one that asks its peers first, since it cannot wait for B.
+It also covers **an operator's word that comes back,** in a witness that is not in memory, and **a second `lantern init`** for a key that has run. There the second history is the first start, or the start after a true word, beside a dark B.
+
+**What a design can do** is to notice more often when B is *not* slow. Ours asks every peer at a start, and asks again when a peer follows its log from beyond the end. A resumed snapshot votes until then. To ask first would make the attacker delay B by a round trip more, which it may.
+
+**What lineups closed:** a run of the key elsewhere. That takes a new life, so the first machine's votes are void whatever its witness says.
+
+`with_no_anchor_a_disk_that_goes_back_with_its_witness_is_not_noticed`, in `traps/amnesia.rs`, shows the limit, as does `WitnessGoesBack` in the model of keepers.
+
+No model but its author has checked this proof.
+
+## Before that
+
+The rest of this page is from before lineups.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # W30a: With two primaries, two processes with one key both vote
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed in version 2.**
+
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** A process on the promoted server takes a new life, which voids the one on the old primary. `of_two_processes_on_two_primaries_one_gives_only_void_votes` is in `traps/keepers.rs`. A network has this bug until it opens version 2.
+
+The rest of this page is from before lineups.
 
 ## How it showed
 

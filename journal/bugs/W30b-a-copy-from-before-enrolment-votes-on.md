@@ -1,6 +1,10 @@
 # W30b: A copy from before enrolment goes on voting
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed in version 2.**
+
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** Adding an anchor takes a new life, which voids every process from before. `a_process_from_before_the_anchor_gives_only_void_votes` is in `traps/keepers.rs`. A network has this bug until it opens version 2.
+
+The rest of this page is from before lineups.
 
 ## How it showed
 

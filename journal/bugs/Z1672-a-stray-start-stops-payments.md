@@ -1,6 +1,25 @@
 # Z1672: Beside `f` dark validators, a twin that never voted stops payments
 
-> 2027-01-09, `1471fa41`. Rank 2. **Open.**
+> 2027-01-09, `1471fa41`. Rank 2. **Fixed in version 2. What is left is a limit, by the proof below.**
+
+## The proof, for a second reader
+
+**Fixed as it showed.** A process claims a life only once enough peers have answered to admit it. So beside `f` dark, a twin tells nobody, and the validator votes on. `a_twin_that_never_voted_stops_no_payment_beside_a_dark_validator` passes.
+
+**The claim about the rest.** If a twin starts while all answer, and `f` fall silent afterwards, no safe design always lets the first process go on by itself. A, B and C are honest, and L may lie. At other sizes B, C and L are `f` validators each.
+
+1. A twin of A starts on an empty store, and hears from B, C and L. A design must admit it, since it sees what a lost disk does. It certifies T with B and L, and is ended. Its messages to C are slow from its last needed answer on, and so are all of B's. L acts as if it had not seen T.
+2. The same, but the twin is ended just before it would vote, B is dark from then on, and L is honest.
+
+The first A and C see the same in both. If they and L certify a payment in T's slot in 2, they do in 1.
+
+A design could spare the wait where the twin is ended earlier, or lives to withdraw its claim. Ours does not. In every case `lantern trust --alone` ends it, which `beside_a_dark_validator_that_takes_the_word…` checks, in `traps/lives.rs`.
+
+No model but its author has checked this proof.
+
+## Before that
+
+The rest of this page is from before lineups.
 
 ## How it showed
 

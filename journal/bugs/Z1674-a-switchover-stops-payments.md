@@ -1,6 +1,29 @@
 # Z1674: Beside `f` dark validators, a clean switchover of an anchor stops payments
 
-> 2027-01-09, `1471fa41`. Rank 2. **Open.**
+> 2027-01-09, `1471fa41`. Rank 2. **A limit, by the proof below.**
+
+## The proof, for a second reader
+
+**The claim.** If a promoted replica may have missed writes, no safe design lets its validator go on by itself beside `f` silent ones. That holds even for a process that keeps running with no silence. A, B and C are honest, and L may lie. At other sizes B, C and L are `f` validators each.
+
+1. A's replica is promoted, and has every write so far. A goes on with it. But the old primary is not demoted yet, and an exact clone of A's disk from that moment boots against it. C's messages to the clone are slow, and B's to A.
+2. The switchover is clean, and there is no clone. B is dark, and L is honest.
+3. There is no switchover and no clone. A reboots beside a dark C.
+
+P5 has A vote in 3, and the clone sees just that, so it certifies T with B and L. A and C see the same in 1 as in 2. So if A votes in 2, then in 1 it certifies a rival with C and L.
+
+**To ask the old primary is no help.** In 1 it is out of A's reach while the clone votes. It is then rewound, and follows the new one, as after a clean switchover that took as long. So it shows the same in both.
+What would help is someone's word that nothing used the old primary after the promotion, and that is `lantern trust`.
+
+**The premise** is that a clone and a failover together must not spend twice. A design could drop it, and so bring back [W30a](W30a-two-primaries.md) and the fixed part of [Z400](Z400-a-restored-row-and-a-whole-copy.md). A right answer comes first.
+
+With fewer than `f` silent, the validator takes a new life by itself, in about ten seconds. `a_switchover_that_loses_nothing…`, in `traps/rivals.rs`, shows the wait and the way out.
+
+No model but its author has checked this proof.
+
+## Before that
+
+The rest of this page is from before lineups.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # Z200: Power cuts in quick succession leave no time to pay
 
-> 2027-01-02, `f595b9b`. **Partly fixed.**
+> 2027-01-02, `f595b9b`. **Fixed in version 2.**
+
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** A reboot of all takes a few round trips, and no wait for clocks. `with_no_anchors_power_cuts_in_quick_succession_leave_time_to_pay` passes. That is the simulator, and not the scenario. A network has this bug until it opens version 2.
+
+The rest of this page is from before lineups.
 
 **Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator votes again as after a kill, and the open test passes so. So does the scenario, [with `--anchors`](../decisions/anchors.md#the-cost). Without an anchor each reboot still begins the wait again, which is now 13 s.
 

@@ -1,6 +1,10 @@
 # Z281: Validators that reboot together on a fast clock do not vote once it is set
 
-> 2027-01-03, `0e1e95c`. **Partly fixed.**
+> 2027-01-03, `0e1e95c`. **Fixed in version 2.**
+
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** A reboot takes no fence. `validators_that_joined_on_clocks_that_were_all_fast_need_no_operator` passes. A network has this bug until it opens version 2.
+
+The rest of this page is from before lineups.
 
 **Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator takes no fence at a reboot. Without an anchor, a doubt's own fence is no longer logged until it joins, and is taken again once it proves to be far ahead. But if the clocks stay fast until the validators have reported to each other, about 13 s after their starts, that fence is a promise. We chose not to let a voter take one back by its clock, since an attacker who can set two clocks back could then undo any earlier recovery. `lantern recover` on each in turn ends that, and `doubts.rs` tests both cases.
 

@@ -1,6 +1,26 @@
 # Z400: A restored row vouches for a store whose whole copy has voted
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **A limit, by the proof below.**
+
+## The proof, for a second reader
+
+**The claim.** No design that keeps P5 through a reboot and a restart of the database is safe beside `f` liars, if an exact clone votes and the anchor's files then go back. A, B and C are honest, and L may lie. At other sizes B, C and L are `f` validators each.
+
+1. A is off. Images of its disk and of its anchor's server are taken. A clone boots on the first, while C's messages are slow. It certifies T with B and L, and is ended. The server's image is put back. A boots, while B's messages are slow.
+2. There is no clone and no image. A reboots beside a dark C, and is asked for T.
+3. There is no clone and no image. A and its database lose power, and boot beside a dark B. A is asked for U, in the same slot.
+
+P5 has A vote in 2 and in 3, each within some time. In 1, the clone and B see just what A and B see in 2. And A and C see just what they see in 3, since C has heard nothing of the clone. So both are certified.
+
+To have every start take a new life is no help: the clone could tell only B and L. [U3](U3-anchor-and-disk-go-back-together.md) lists the copies that are not images, and which of those are caught. A copy of the store's *files* is caught by `home`, and takes a new life.
+
+`a_restored_row_does_not_vouch_for_a_store_whose_copy_has_voted`, in `traps/takeovers.rs`, shows the limit.
+
+No model but its author has checked this proof.
+
+## Before that
+
+The rest of this page is from before lineups.
 
 ## How it showed
 

@@ -1,6 +1,13 @@
 # Z72: One liar can stop the payments of a gateway whose links take over five seconds
 
-> 2027-01-02, `7a62f61`. **Open.** That commit's fix was undone.
+> 2027-01-02, `7a62f61`. **Open.**
+
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** A liar's claim voids the lineups that lack it, after a grace of `skew_ms + 2 × delay_ms`, which is 8 s. So the bug now needs a batch that takes 7 to 8 s to arrive, where the genesis allows 3. `nor_one_that_took_nine`, in `traps/floors.rs`, is expected to fail.
+
+**No proof is offered, since a design exists.** A voter could sign such a batch, and add which seats' votes its own does not count with. A liar's claim would then void only that liar's vote. But every receipt would carry those lists, and every verifier would change.
+A maker could instead name a liar too high to void. That needs no new format, but `f` liars take turns, and each must be found out by a refusal. It also benches an honest seat that has just recovered.
+
+The rest of this page is from before lineups.
 
 ## How it showed
 
