@@ -1918,3 +1918,7 @@ A receipt holds its whole run, so most now pad with the sender's own settled tra
 | `plain_and_padded` in `traps/waste.rs`, `read_after_padding` in `traps/cuts.rs`, and the first test of `validator/lopsided.rs` | Their padding would be thinned away | Half of it is the payer's own run. The batches are as large as before |
 | `thousands_of_parts_of_a_batch…` in `traps/waste.rs` | The meter takes only 2,048 of a stranger's parts | Its client is a listed gateway, so all 2,500 are listed as before |
 | Two expected failures of L2 in `stocks/main.rs` | They pass | The same bodies. The liar's feed now has whole pages, and sends more entries at once if they are small. `stocks/bursts.rs` has L2's new expected failure |
+## New keys
+
+`a_draft_holds_only_fresh_descriptors_of_the_keys_that_have_the_seats` required that a descriptor with another key be refused as an unknown version. A roster may now change a key. The same descriptor is still refused, since that key did not sign it,
+and the test is named for that. `keys.rs` beside it has the keys that may not take a seat.

@@ -283,7 +283,14 @@ pub fn requests() -> Vec<Request> {
         Request::Checkpoint,
         Request::Blob(GENESIS_STATE.0.manifest),
         Request::OfferToRelay(vec![1, 3]),
-        Request::Relayed(signed(3, RelayedMessage { to: 0, payload })),
+        Request::Relayed(signed(
+            3,
+            RelayedMessage {
+                generation: 0,
+                to: 0,
+                payload,
+            },
+        )),
         Request::Follow {
             from: START,
             checkpoint: 0,
@@ -429,6 +436,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Relayed(signed(
             1,
             RelayedMessage {
+                generation: 0,
                 to: 0,
                 payload: vec![0; 10],
             },

@@ -146,7 +146,7 @@ impl fmt::Display for Transfer {
     }
 }
 
-/// The time of issue, the number of leaves, the root and the signatures' hash, as they are signed.
+/// The time of issue, the number of leaves, that of the committee, the root and the signatures' hash, as they are signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Header(pub [u8; 76]);
 
@@ -156,7 +156,11 @@ impl Header {
     }
 
     pub fn leaves(&self) -> u32 {
-        u32::from_le_bytes(prefix(&self.0[8..]))
+        u16::from_le_bytes(prefix(&self.0[8..])).into()
+    }
+
+    pub fn committee(&self) -> u16 {
+        u16::from_le_bytes(prefix(&self.0[10..]))
     }
 
     pub fn root(&self) -> Hash {

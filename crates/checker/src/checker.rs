@@ -105,6 +105,7 @@ impl Checker {
                 );
             }
             Event::Fault(validator, fault) => self.summary.faults.push((*validator, *fault, at)),
+            Event::Committee(number, keys) => self.committee.succeed(*number, keys),
             Event::Outage => {
                 // An outage excuses the payments that are waiting, but not those that were late
                 // before it began.

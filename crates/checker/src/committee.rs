@@ -5,7 +5,7 @@ use crate::{
     bytes::{Hash, Header, Reader, Vote, hash, parse},
 };
 use ed25519_consensus::{Signature, VerificationKey, batch};
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 /// How many good signatures are remembered. The receipts of one batch arrive close together.
 const REMEMBERED: usize = 1 << 17;
@@ -13,7 +13,8 @@ const REMEMBERED: usize = 1 << 17;
 pub struct Committee {
     network: Hash,
     epoch: u64,
-    keys: Vec<VerificationKey>,
+    /// Every seat's key, by the number of each roster that changed any. The genesis is 0.
+    keys: BTreeMap<u16, Vec<VerificationKey>>,
     pub supply: u64,
     pub reserve: u64,
     good: HashSet<Hash>,
@@ -21,6 +22,7 @@ pub struct Committee {
 
 /// That `signer` signed `message`.
 pub struct Claim {
+    committee: u16,
     signer: ValidatorId,
     message: Vec<u8>,
     signature: [u8; 64],
@@ -52,22 +54,28 @@ impl Committee {
             Some(Self {
                 network: hash(&[&[4], genesis]),
                 epoch,
-                keys,
+                keys: [(0, keys)].into(),
                 supply,
                 reserve,
                 good: HashSet::new(),
             })
         })
-        .filter(|committee| !committee.keys.is_empty())
+        .filter(|committee| !committee.keys[&0].is_empty())
+    }
+
+    pub fn succeed(&mut self, number: u16, keys: &[[u8; 32]]) {
+        let keys = keys.iter().map_while(|&key| key.try_into().ok());
+        self.keys.insert(number, keys.collect());
     }
 
     pub fn quorum(&self) -> usize {
-        self.keys.len() - (self.keys.len() - 1) / 3
+        let size = self.keys[&0].len();
+        size - (size - 1) / 3
     }
 
     pub fn claim(
         &self,
-        signer: ValidatorId,
+        (committee, signer): (u16, ValidatorId),
         domain: &str,
         statement: &[&[u8]],
         signature: [u8; 64],
@@ -80,6 +88,7 @@ impl Committee {
         ]
         .concat();
         Claim {
+            committee,
             signer,
             message,
             signature,
@@ -96,7 +105,12 @@ impl Committee {
                 &count,
                 vote.shortfalls,
             ];
-            self.claim(vote.voter, "lantern/vote", &ballot, vote.signature)
+            self.claim(
+                (header.committee(), vote.voter),
+                "lantern/vote",
+                &ballot,
+                vote.signature,
+            )
         };
         let claims: Vec<_> = votes.iter().map(claim).collect();
         let verdicts = self.verify(&claims);
@@ -119,7 +133,15 @@ impl Committee {
             .zip(&ids)
             .filter(|(_, id)| !self.good.contains(*id));
         let new: Vec<_> = new
-            .filter_map(|(claim, id)| Some((claim, id, self.keys.get(usize::from(claim.signer))?)))
+            .filter_map(|(claim, id)| {
+                Some((
+                    claim,
+                    id,
+                    self.keys
+                        .get(&claim.committee)?
+                        .get(usize::from(claim.signer))?,
+                ))
+            })
             .collect();
         let all_hold = new.len() > 1 && {
             let mut together = batch::Verifier::new();

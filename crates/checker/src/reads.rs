@@ -139,19 +139,20 @@ impl Reads {
 
 /// The witnesses of `proof`, if a quorum of them really answered `query`.
 pub fn witnesses(committee: &mut Committee, query: &Query, proof: &[u8]) -> Option<Vec<Witness>> {
-    let (index, leaves, witnesses) = parse(proof, |reader| {
+    let (index, leaves, number, witnesses) = parse(proof, |reader| {
         Some((
             reader.u32()?,
-            reader.u32()?,
+            reader.u16()?,
+            reader.u16()?,
             reader.list(|reader| Witness::read(reader, query))?,
         ))
     })?;
     let claim = |witness: &Witness| {
         let root = climb(witness.leaf, index.into(), leaves.into(), &witness.path)?;
         Some(committee.claim(
-            witness.signer,
+            (number, witness.signer),
             "lantern/readout",
-            &[&leaves.to_le_bytes(), &root],
+            &[&leaves.to_le_bytes(), &number.to_le_bytes(), &root],
             witness.signature,
         ))
     };

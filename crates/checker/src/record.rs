@@ -118,6 +118,8 @@ pub enum Event {
     Outage,
     /// From here on they can again.
     Healed,
+    /// A roster changes keys: its number, and then every seat's key.
+    Committee(u16, Vec<[u8; 32]>),
 }
 
 impl Event {

@@ -24,7 +24,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let path = folder.join(KeyList::FILE);
     write_json(&path, &keys.list())?;
 
-    let (seats, size) = (keys.seats(), network.size());
+    let (seats, size) = (keys.seats_in_office(network), network.size());
     let mut prose = format!(
         "{} has the keys of {seats} of the {size} validators.",
         path.display()

@@ -1,8 +1,8 @@
 //! Making lineups. Gateways, collectors and proposers all do it alike.
 
-use lantern_protocol::{Life, Lineup, Network, Signed, ValidatorId, wire::Claims};
+use lantern_protocol::{Committee, Life, Lineup, Signed, ValidatorId, wire::Claims};
 
-/// The highest claim that is known for each seat, and the lineup that names them.
+/// The newest committee, the highest claim that is known for each of its keys, and the lineup that names them.
 ///
 /// Nobody is left out of it. A higher life passes every floor that a lower one does, so no claim can make a lineup worse, except
 /// for the claim's own seat.
@@ -13,11 +13,15 @@ pub struct LineupMaker {
 }
 
 impl LineupMaker {
-    /// One that knows of no claim, and so makes the zero lineup.
-    pub fn new(network: &Network) -> Self {
+    /// One that knows of no claim, and so names the lowest life of each key in `committee`.
+    pub fn new(committee: &Committee) -> Self {
+        let seats = 0..committee.members().len() as ValidatorId;
         Self {
-            claims: vec![None; network.size()],
-            lineup: Lineup::ZERO,
+            claims: vec![None; seats.len()],
+            lineup: Lineup::new(
+                committee.number(),
+                seats.map(|it| committee.lowest_life(it)),
+            ),
         }
     }
 
@@ -31,12 +35,22 @@ impl LineupMaker {
         self.claims[usize::from(seat)].as_ref()
     }
 
+    /// Turns to `committee`, if that is later. Returns whether it was.
+    pub fn follow(&mut self, committee: &Committee) -> bool {
+        let is_later = committee.number() > self.lineup.committee();
+        if is_later {
+            let before = std::mem::replace(self, Self::new(committee));
+            self.merge(&before);
+        }
+        is_later
+    }
+
     /// Takes in verified `claims`.
     pub fn learn(&mut self, claims: &Claims) {
         self.take(&claims.0);
     }
 
-    /// Takes in all that `other` knows.
+    /// Takes in the claims that `other` knows.
     pub fn merge(&mut self, other: &Self) {
         self.take(other.claims.iter().flatten());
     }
@@ -44,15 +58,17 @@ impl LineupMaker {
     fn take<'a>(&mut self, claims: impl IntoIterator<Item = &'a Signed<Life>>) {
         let mut is_news = false;
         for claim in claims {
-            if claim.statement > self.lineup.life(claim.signer) {
+            let named = self.lineup.life(claim.signer);
+            if claim.statement > named && claim.statement.generation() == named.generation() {
                 self.claims[usize::from(claim.signer)] = Some(claim.clone());
                 is_news = true;
             }
         }
         if is_news {
-            let life =
-                |claim: &Option<Signed<Life>>| claim.as_ref().map_or(Life::ZERO, |it| it.statement);
-            self.lineup = Lineup::new(self.lineup.committee(), self.claims.iter().map(life));
+            let life = |(seat, claim): (_, &Option<Signed<Life>>)| {
+                (claim.as_ref()).map_or(self.lineup.life(seat), |it| it.statement)
+            };
+            self.lineup = Lineup::new(self.lineup.committee(), (0..).zip(&self.claims).map(life));
         }
     }
 }

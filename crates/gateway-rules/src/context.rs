@@ -6,7 +6,7 @@ use super::{
 };
 use crate::Time;
 use lantern_protocol::{
-    Digest, Network, Slot, ValidatorId,
+    Digest, Network, Position, Slot, ValidatorId,
     wire::{Request, RequestFrame},
 };
 use lantern_safety::{Duration, Instant, WallTime};
@@ -88,6 +88,11 @@ impl Context {
         let Digest([low, high, ..]) = self.draw();
         let at = usize::from(u16::from_le_bytes([low, high])).checked_rem(among.len())?;
         Some(among.swap_remove(at))
+    }
+
+    /// Whether `position` is in a feed of the key that holds `seat`. Any other is a retired key's, or a lie.
+    pub fn is_own_feed(&self, seat: ValidatorId, position: Position) -> bool {
+        position.generation() == self.lineups.current().life(seat).generation()
     }
 
     pub fn batch_interval(&self) -> Duration {

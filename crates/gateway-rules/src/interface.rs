@@ -54,9 +54,6 @@ pub struct Settings {
     /// Where the driver may find the blobs of the genesis state.
     #[serde(skip)]
     pub genesis_state: Option<std::path::PathBuf>,
-    /// The verified rosters of the network folder, which say where validators may have moved.
-    #[serde(skip)]
-    pub rosters: Vec<lantern_protocol::ProvedRoster>,
 }
 
 impl Settings {
@@ -86,7 +83,6 @@ impl Default for Settings {
             weights: BTreeMap::new(),
             siblings: 0,
             genesis_state: None,
-            rosters: Vec::new(),
         }
     }
 }

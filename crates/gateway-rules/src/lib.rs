@@ -171,11 +171,29 @@ impl Gateway {
         (self.feed).subscribe(context, client, ticket, accounts, cursor);
     }
 
-    /// Tells it which `rosters` are open.
+    /// Tells it which `rosters` are open. From now on, the driver must pass on only what their committee's keys say.
     pub fn follow(&mut self, rosters: &Rosters) {
-        if self.context.lineups.follow(rosters) {
-            lineups::poll(&mut self.context);
+        let (network, context) = (self.context.network.clone(), &mut self.context);
+        let before = context.lineups.current().committee();
+        network.follow(rosters);
+        if context.lineups.follow(rosters) {
+            lineups::poll(context);
         }
+        if context.lineups.current().committee() == before {
+            return;
+        }
+
+        // Validators close a committee the moment that they open the next. And each committee has `f` liars of its own, so nothing
+        // that a retired key has said may add up with what is said from now on.
+        let before = network.committee_numbered(before).expect("it was known");
+        for seat in before.differences(rosters.committee()) {
+            context.peers.forget(seat);
+            self.feed.reseat(context, seat);
+        }
+        self.submit.begin_again(context);
+        self.quorum_calls.abandon(context);
+        self.reads.begin_again(context);
+        self.lane_reads.begin_again(context);
     }
 
     /// The lineup that it names now.

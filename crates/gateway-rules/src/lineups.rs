@@ -22,8 +22,8 @@ pub struct Lineups {
 impl Lineups {
     pub fn new(network: &Network) -> Self {
         Self {
-            is_open: network.genesis().protocol() >= Protocol::LINEUPS,
-            maker: LineupMaker::new(network),
+            is_open: network.rosters().protocol() >= Protocol::LINEUPS,
+            maker: LineupMaker::new(network.committee()),
             unaware: BTreeSet::new(),
         }
     }
@@ -31,7 +31,8 @@ impl Lineups {
     /// Returns whether `rosters` change which claims count.
     pub fn follow(&mut self, rosters: &Rosters) -> bool {
         let is_open = rosters.protocol() >= Protocol::LINEUPS;
-        std::mem::replace(&mut self.is_open, is_open) != is_open
+        let has_opened = is_open && !std::mem::replace(&mut self.is_open, true);
+        self.maker.follow(rosters.committee()) || has_opened
     }
 
     /// The lineup to name now.

@@ -350,15 +350,24 @@ impl Lookups {
                 && lookup.unsettled.len() < context.network.quorum()
                 && lookup.lineup != *context.lineups.current()
         };
-        for (_, mut lookup) in Vec::from_iter(self.open.extract_if(.., is_due)) {
-            lookup.lineup = context.lineups.current().clone();
-            lookup.refusers.clear();
-            lookup.unsettled.clear();
-            (lookup.undecided, lookup.widened) = (0, Some(context.now));
-            let again = Vec::from_iter(lookup.asked.difference(&lookup.not_kept).copied());
-            self.open
-                .insert(context.ask(again, lookup.request()), lookup);
+        for (_, lookup) in Vec::from_iter(self.open.extract_if(.., is_due)) {
+            self.renew(context, lookup);
         }
+    }
+
+    /// The committee has changed.
+    pub fn begin_again(&mut self, context: &mut Context) {
+        for lookup in std::mem::take(&mut self.open).into_values() {
+            self.renew(context, lookup);
+        }
+    }
+
+    fn renew(&mut self, context: &mut Context, mut lookup: Lookup) {
+        lookup.lineup = context.lineups.current().clone();
+        (lookup.refusers, lookup.unsettled, lookup.not_kept) = Default::default();
+        (lookup.undecided, lookup.widened) = (0, Some(context.now));
+        let id = context.ask(lookup.asked.iter().copied().collect(), lookup.request());
+        self.open.insert(id, lookup);
     }
 
     /// Asks a few of the validators that said the slot is settled, or else a few that are prompt.

@@ -133,6 +133,15 @@ impl Peers {
             (self.up().count() < self.quorum).then(|| self.no_quorum_since.unwrap_or(now));
     }
 
+    /// The seat has a new key, of which nothing is known yet.
+    pub fn forget(&mut self, validator: ValidatorId) {
+        let peer = &mut self.peers[usize::from(validator)];
+        *peer = Peer {
+            down: peer.down,
+            ..Peer::default()
+        };
+    }
+
     pub fn set_version(&mut self, validator: ValidatorId, version: u8) {
         if let Some(peer) = self.peers.get_mut(usize::from(validator)) {
             peer.version = Some(version);

@@ -794,6 +794,17 @@ impl Pool {
         sender.stall.as_ref().map(|stall| context.now - stall.since)
     }
 
+    /// Queues again the run that a sender has out in `round`.
+    pub fn take_back(&mut self, context: &mut Context, round: RequestId, address: &Lane) {
+        let sender = self.senders.get_mut(address);
+        if let Some(run) = sender.and_then(|it| it.sent.take_if(|run| run.round == round)) {
+            self.drop_abandoned(context, *address, run.end);
+            if let Some(sender) = self.senders.get_mut(address) {
+                self.schedule.requeue(context, sender);
+            }
+        }
+    }
+
     /// The sender's first slot is said to be settled. Returns the slots to ask receipts for, each with its client.
     pub fn maybe_settled(&mut self, address: Lane) -> Vec<(Client, Slot)> {
         self.senders

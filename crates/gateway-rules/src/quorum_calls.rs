@@ -416,6 +416,17 @@ impl QuorumCalls {
         }
     }
 
+    /// The committee has changed, so every caller must ask again.
+    pub fn abandon(&mut self, context: &mut Context) {
+        for (ticket, _) in std::mem::take(self)
+            .open
+            .values()
+            .filter_map(|it| it.caller)
+        {
+            context.answer(ticket, Err(Code::Unavailable.into()));
+        }
+    }
+
     fn close(&mut self, id: RequestId) -> QuorumCall {
         let call = self.open.remove(&id).expect("only an open call is closed");
         self.bytes -= call.bytes;

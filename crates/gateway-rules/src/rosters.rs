@@ -6,7 +6,7 @@
 
 use crate::tuning::rosters::ASK_EVERY;
 use lantern_protocol::{
-    Millis, Network, ProvedRoster, Rosters, ValidatorId,
+    Millis, Network, Rosters, ValidatorId,
     wire::{Reply, Request, RequestFrame},
 };
 use std::collections::BTreeSet;
@@ -26,13 +26,13 @@ pub struct RosterFollower {
 }
 
 impl RosterFollower {
-    /// One that knows only the genesis. The order of turns follows from `seed`.
+    /// One that begins with what `network` knows. The order of turns follows from `seed`.
     pub fn new(network: &Network, seed: u64) -> Self {
         let hasher = ahash::RandomState::with_seeds(seed, 10, 11, 12);
         let mut order = Vec::from_iter(network.validators());
         order.sort_by_cached_key(|seat| hasher.hash_one(seat));
         Self {
-            rosters: Rosters::new(network),
+            rosters: Rosters::clone(&network.rosters()),
             order,
             ask_at: 0,
             ahead: Vec::new(),
@@ -78,7 +78,7 @@ impl RosterFollower {
     pub fn hear(&mut self, from: ValidatorId, reply: &Reply) -> bool {
         match reply {
             Reply::Rosters(page) if page.rosters.is_empty() => _ = self.level.insert(from),
-            Reply::Rosters(page) if self.learn(page.rosters.clone()) => {
+            Reply::Rosters(page) if self.rosters.learn_all(page.rosters.clone()) => {
                 // More may follow.
                 self.ahead.push(from);
                 return true;
@@ -89,10 +89,5 @@ impl RosterFollower {
             _ => {}
         }
         false
-    }
-
-    /// Takes in verified proofs. Returns whether they moved the chain on.
-    pub fn learn(&mut self, page: Vec<ProvedRoster>) -> bool {
-        self.rosters.learn_all(page)
     }
 }

@@ -23,7 +23,7 @@ use super::{
     vouching::Vouching,
 };
 use lantern_protocol::{
-    Certificate, Lane, SignedBatch, Slot, ValidatorId,
+    Certificate, Invalid, Lane, SignedBatch, Slot, ValidatorId,
     wire::{Reply, Request, RequestError},
 };
 use lantern_safety::{Duration, Instant, WallTime};
@@ -160,7 +160,10 @@ impl Round {
             return;
         };
         if let Reply::Rejected(
-            rejection @ (RequestError::Busy | RequestError::NotReady | RequestError::NotKept),
+            rejection @ (RequestError::Busy
+            | RequestError::NotReady
+            | RequestError::NotKept
+            | RequestError::Invalid(Invalid::Committee)),
         ) = reply
         {
             self.awaited[index].has_declined = true;

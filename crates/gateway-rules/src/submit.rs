@@ -263,6 +263,16 @@ impl Submit {
         context.siblings.flush(context.now, &mut context.effects);
     }
 
+    /// The committee has changed. Every run that waits for votes is batched again at once, and that is no fault of its sender's.
+    pub fn begin_again(&mut self, context: &mut Context) {
+        for round in self.rounds.values_mut() {
+            for run in round.give_up(context, true, |_| false) {
+                self.pool.take_back(context, round.id, &run.slot.lane());
+            }
+        }
+        self.lookups.begin_again(context);
+    }
+
     /// Answers a transfer that could not be pooled. If it may be the one that was certified for its slot,
     /// its receipt is looked for first.
     fn refuse(

@@ -71,9 +71,6 @@ impl Server {
         let settings = Settings {
             weights: weights(&config),
             genesis_state: key.is_some().then(|| NetworkFolder::state(&config.network)),
-            rosters: NetworkFolder::load_rosters(&config.network, &network)
-                .open()
-                .to_vec(),
             ..config.tuning.clone()
         };
         let engine = Engine::start(
@@ -85,6 +82,7 @@ impl Server {
         )?;
 
         let mut background = JoinSet::new();
+        background.spawn(engine.keep_rosters(config.network.clone()));
         if let Some(folder) = &config.evidence {
             background.spawn(evidence::keep(folder.clone(), &engine)?);
         }

@@ -100,7 +100,7 @@ impl Line {
     ) -> Self {
         let asks = Arc::<Mutex<Asks>>::default();
         let network = Network::clone(&folder.network);
-        let maker = Arc::new(Mutex::new(LineupMaker::new(&network)));
+        let maker = Arc::new(Mutex::new(LineupMaker::new(network.committee())));
         let (shared, shown_to) = (asks.clone(), maker.clone());
         let link = Link::spawn(
             folder.dialer(validator, identity),

@@ -151,19 +151,17 @@ impl NetworkFolder {
         read_toml(&folder.join(PEERS))
     }
 
-    /// Reads only the genesis of `folder`, which is enough to verify anything offline, and whether a saved roster lets it thaw.
+    /// Reads only the genesis of `folder` and its saved rosters, which is enough to verify offline what their committees signed.
     pub fn load_genesis(folder: &Path) -> Result<Network, FileError> {
         let path = &folder.join(GENESIS);
         let genesis: Genesis =
             parse_json(read(path)?.as_bytes()).map_err(|error| FileError::new(path, error))?;
         let network = Network::new(genesis).map_err(|error| FileError::new(path, error))?;
-        if !network.thaws() {
-            network.follow(&Self::load_rosters(folder, &network));
-        }
+        Self::load_rosters(folder, &network);
         Ok(network)
     }
 
-    /// Reads and verifies the rosters that are saved in `folder`. They are only a copy, so a damaged one counts as none.
+    /// Reads and verifies the rosters that are saved in `folder`, and has `network` follow them. They are only a copy, so a damaged one counts as none.
     pub fn load_rosters(folder: &Path, network: &Network) -> Rosters {
         let path = &folder.join(ROSTERS);
         let load = || {
@@ -189,6 +187,25 @@ impl NetworkFolder {
         write_json(&folder.join(ROSTERS), &RosterList { rosters })
     }
 
+    /// Saves the rosters that `network` has learnt, if they have changed a key that the `folder` knows. A later start then takes no
+    /// read from a replaced committee, and can find the present one. A folder that cannot be written does without.
+    pub fn keep_rosters(folder: &Path, network: &Network) {
+        let rosters = network.rosters();
+        let is_news = || {
+            let saved = Self::load_genesis(folder).ok();
+            saved.is_some_and(|saved| {
+                saved.id() == network.id()
+                    && saved.committee().number() < rosters.committee().number()
+            })
+        };
+        if rosters.committee().number() > 0
+            && is_news()
+            && let Err(error) = Self::save_rosters(folder, &rosters)
+        {
+            tracing::info!(%error, "cannot save the new rosters; run `lantern roster fetch` for this folder");
+        }
+    }
+
     /// Writes the genesis and the addresses to the folder at `path`, which is made if it is missing.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         make_folder(path).map_err(|error| FileError::new(path, error))?;
@@ -208,11 +225,10 @@ impl NetworkFolder {
             .committee()
             .key(validator)
             .expect("the validator is in the committee");
-        Dialer::new(
-            &self.peers.validators[usize::from(validator)],
-            *key,
-            identity,
-        )
+        let endpoint = &self.peers.validators[usize::from(validator)];
+        let dialer = Dialer::new(endpoint, *key, identity);
+        dialer.follow(&self.network.rosters(), validator);
+        dialer
     }
 }
 

@@ -5,7 +5,7 @@
 use crate::{
     Budget, Connection, Counts, Dialer, Error, Frame, Identity, Reader, Received, SendQueue, Share,
 };
-use lantern_protocol::{time::Backoff, wire::VERSIONS};
+use lantern_protocol::{Generation, time::Backoff, wire::VERSIONS};
 use parking_lot::Mutex;
 use std::{
     convert::Infallible,
@@ -185,6 +185,7 @@ async fn keep_up(
     let mut lasted = None;
     loop {
         queue.drop_older_than(STALE_AFTER);
+        let generation = dialer.generation();
         let error = match dialer.connect().await {
             Ok(Connection {
                 key,
@@ -202,7 +203,8 @@ async fn keep_up(
                 on_event(LinkEvent::Up(version));
                 let Err(error) = tokio::select! {
                     ended = writer.drain(&queue) => ended,
-                    ended = receive(reader, &budget, Identity::key(key), &health, &mut on_event) => ended,
+                    ended = receive(reader, &budget, (Identity::key(key), generation), &health, &mut on_event) => ended,
+                    () = dialer.turns_from(generation) => Err(Error::Closed),
                 };
                 lasted = Some(opened.elapsed());
                 // A server that accepts and hangs up at once must not be dialled in a tight loop.
@@ -229,7 +231,7 @@ async fn keep_up(
 async fn receive(
     mut reader: Reader,
     budget: &Budget,
-    server: Identity,
+    (server, generation): (Identity, Generation),
     health: &Mutex<Health>,
     on_event: &mut impl FnMut(LinkEvent),
 ) -> Result<Infallible, Error> {
@@ -243,7 +245,11 @@ async fn receive(
             beat();
             let bytes = reader.body(length).await?;
             beat();
-            on_event(LinkEvent::Received(Received { bytes, share }));
+            on_event(LinkEvent::Received(Received {
+                bytes,
+                share,
+                generation,
+            }));
         }
 
         if let Some(rest) = PACE.checked_sub(began.elapsed()) {

@@ -120,4 +120,6 @@ pub struct Received {
     pub bytes: Vec<u8>,
     /// Keep this for as long as the message, or what was decoded from it, waits in a queue.
     pub share: Grant,
+    /// How many keys the server's seat had before the one that sent it.
+    pub generation: lantern_protocol::Generation,
 }

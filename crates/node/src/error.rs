@@ -15,10 +15,16 @@ pub enum Error {
     Store(#[from] lantern_store::Error),
     #[error(transparent)]
     Vault(#[from] lantern_vault::VaultError),
-    #[error("the key {0} is not in this network's committee")]
+    #[error(
+        "the key {0} is not in this network's committee; if a roster has given it a seat, run `lantern roster fetch`"
+    )]
     NotInCommittee(Address),
     #[error("{0}")]
     Defences(String),
+    #[error("a roster has given the seat of {0} to another key; destroy this one")]
+    Retired(Address),
+    #[error("only a key of the genesis founds a store; a later one just starts, and recovers")]
+    NotFounder,
     #[error("{} does not hold the whole genesis state; copy the network folder again", .0.display())]
     GenesisState(PathBuf),
     #[error("this store is an archive, and these settings would prune it; set `archive = true`, or else rename {} to {}", .0.display(), .1)]

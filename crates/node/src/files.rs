@@ -48,14 +48,18 @@ impl Files {
                 .with_signature_cache(SIGNATURE_CACHE),
         );
         let key = KeyFile::load_for(&config.key, &network)?;
-        let me = network
-            .committee()
-            .validator(&key.address())
-            .ok_or(Error::NotInCommittee(key.address()))?;
+        let committee = network.committee();
+        let me = committee.validator(&key.address());
+        let me = me.ok_or_else(|| match committee.holder_of(&key.address()) {
+            Some(_) => Error::Retired(key.address()),
+            None => Error::NotInCommittee(key.address()),
+        })?;
+        // A store is a seat's, so that a new key can go on with its predecessor's.
+        let founder = network.genesis().validators[usize::from(me)].key;
         crate::defences::check(config, &network, me)?;
         let setup = Setup {
             folder: config.store.clone(),
-            owner: Digest::of(&[&network.id().0, &key.address().0]),
+            owner: Digest::of(&[&network.id().0, &founder.0]),
             genesis_state: NetworkFolder::state(&config.network),
             // Pruning frees whole segments, so a small budget needs small ones.
             segment_bytes: config

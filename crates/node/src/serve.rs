@@ -18,6 +18,7 @@ use lantern_net::{
 use lantern_protocol::ValidatorId;
 use lantern_validator_rules::{Caller, Source};
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     pin::pin,
     sync::{Arc, atomic::Ordering::Acquire},
@@ -58,12 +59,16 @@ pub(crate) async fn serve(
     let (stalls, is_stalled) = watch::channel(false);
     let inbound = Inbound::new(connected.lane, Origin::Caller(connected.clone()));
     let mut is_shut = hub.is_shut.subscribe();
+    let mut committee = hub.committee.subscribe();
+    // A key that gains or loses a seat must call again, to be served as what it now is.
+    let seat = || hub.network.committee().validator(&connection.key);
     tokio::select! {
         ended = receive(hub, connection.reader, &connected, &inbound, place, is_stalled) => ended,
         never = watch_put_off(hub, &inbound), if connected.lane.class == Class::Gateway => Ok(never),
         ended = send(connection.writer, &connected, &stalls, check_version) => ended,
         () = start_lookups(&connected, lookups) => Err(Error::Closed),
         _ = is_shut.wait_for(|is_shut| *is_shut) => Err(Error::Closed),
+        _ = committee.wait_for(|_| seat() != caller.source.validator()) => Err(Error::Closed),
     }
 }
 
@@ -184,12 +189,19 @@ pub(crate) fn dial(hub: Arc<Hub>, peer: ValidatorId, dialer: Dialer) -> Link {
         source: peer.into(),
         connection: u64::MAX,
     };
-    let inbound = Inbound::new(lane, Origin::Callee(peer));
+    let mut inbounds = BTreeMap::new();
     let share = hub.budgets.share(Source::Validator(peer));
     let dialer = dialer.with_datagrams(share.expect("it is in the committee").clone());
     let (mut up, mut warned) = (false, false);
     Link::spawn(dialer, LinkLimits::default(), move |event| match event {
-        LinkEvent::Received(Received { bytes, share }) => inbound.receive(&hub, bytes, share),
+        LinkEvent::Received(Received {
+            bytes,
+            share,
+            generation,
+        }) => {
+            let new = || Inbound::new(lane, Origin::Callee(peer, generation));
+            (inbounds.entry(generation).or_insert_with(new)).receive(&hub, bytes, share)
+        }
         LinkEvent::Up(_) => {
             (up, warned) = (true, false);
             hub.metrics.links.inc();

@@ -35,7 +35,8 @@ pub struct DoubleVote {
 impl DoubleVote {
     /// The proof against each validator that backs both receipts, if they conflict. Neither needs a quorum.
     pub fn between(first: &Receipt, second: &Receipt) -> impl Iterator<Item = Self> {
-        let conflict = conflicts(&first.inclusion, &second.inclusion);
+        let conflict = conflicts(&first.inclusion, &second.inclusion)
+            && first.certificate.header.committee == second.certificate.header.committee;
         first
             .certificate
             .votes
@@ -80,6 +81,9 @@ impl Verify for DoubleVote {
             conflicts(&self.first.inclusion, &self.second.inclusion),
             Invalid::NoConflict,
         )?;
+        // In another committee, the seat may be another operator's.
+        let is_one_key = self.first.header.committee == self.second.header.committee;
+        require(is_one_key, Invalid::NoConflict)?;
         [&self.first, &self.second].into_iter().try_for_each(
             |Support {
                  inclusion,

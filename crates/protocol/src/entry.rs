@@ -2,8 +2,9 @@
 //! not matter who brings one.
 
 use crate::{
-    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Slot, Statement,
-    Transfer, Verify, crypto::tag, encode, verify::require,
+    Address, Batch, Certificate, Digest, Generation, Header, Invalid, Life, Millis, Network,
+    Protocol, Receipt, Slot, Statement, Transfer, ValidatorId, Verify, crypto::tag, encode,
+    verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,11 @@ impl Position {
         self.incarnation.checked_sub(Self::FORMER)
     }
 
+    /// That of the key whose feed this is. A life names its own feed, and every time of day is of generation 0.
+    pub fn generation(self) -> Generation {
+        Life::try_from(self.incarnation & !Self::FORMER).map_or(0, Life::generation)
+    }
+
     /// Whether a reader of a feed that has got this far has read all that came before `target`.
     pub fn has_reached(self, target: Self) -> bool {
         self.incarnation == target.incarnation && self.index >= target.index
@@ -62,6 +68,12 @@ impl Position {
 
 impl Statement for Position {
     const DOMAIN: &'static str = "lantern/position";
+
+    fn key<'a>(&self, network: &'a Network, signer: ValidatorId) -> Result<&'a Address, Invalid> {
+        // Under the older rules a validator may sign any number, and gateways of 0.2.0 pass that on with honest ones.
+        let has_lives = network.protocol() >= Protocol::LINEUPS;
+        network.key_of_generation(signer, if has_lives { self.generation() } else { 0 })
+    }
 }
 
 /// A receipt, with the transfers that it proves written out. Its bytes are the receipt's alone.

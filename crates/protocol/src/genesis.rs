@@ -5,9 +5,9 @@
 //! on that.
 
 use crate::{
-    Address, Backend, Claim, Committee, Digest, Invalid, Member, Millis, Protocol, Rosters, Slot,
-    State, ValidatorId, crypto::tag, decimal, encode, signature_cache::SignatureCache,
-    text::Amount, verify::require,
+    Address, Backend, Claim, Committee, Digest, Generation, Invalid, Member, Millis, Protocol,
+    ProvedRoster, Rosters, Slot, State, ValidatorId, committee::Known, crypto::tag, decimal,
+    encode, signature_cache::SignatureCache, text::Amount, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -142,15 +142,15 @@ impl Genesis {
     }
 }
 
-/// A valid genesis, its id and its committee: all that it takes to verify anything.
+/// A valid genesis, its id and the rosters that are known: all that it takes to verify anything.
 #[derive(Clone, Debug)]
 pub struct Network {
     genesis: Genesis,
     id: Digest,
-    committee: Committee,
+    known: Arc<Known>,
     backend: Backend,
     signature_cache: Option<Arc<SignatureCache>>,
-    /// The newest version of the rules that is known to be open. Nothing that verifies depends on it.
+    /// The newest version of the rules that is known to be open.
     known_protocol: Arc<AtomicU32>,
 }
 
@@ -188,11 +188,13 @@ impl Network {
             genesis.test || genesis.parameters.reserve > 0,
             Invalid::Parameter,
         )?;
+        let id = Digest::of(&[tag::GENESIS, &encode(&genesis)]);
+        let rosters = Rosters::founded(id, genesis.protocol(), committee.into());
         Ok(Self {
-            id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
+            id,
             known_protocol: Arc::new(genesis.protocol().0.into()),
             genesis,
-            committee,
+            known: Known::new(rosters).into(),
             backend: Backend::default(),
             signature_cache: None,
         })
@@ -232,12 +234,39 @@ impl Network {
     /// Whether validators are known to vote for openings, so that a frozen account can thaw. Where the genesis does not say so,
     /// a client [learns](Self::follow) it from a roster. Validators and gateways do not start until their folder shows it.
     pub fn thaws(&self) -> bool {
-        Protocol(self.known_protocol.load(Relaxed)) >= Protocol::THAWS
+        self.protocol() >= Protocol::THAWS
     }
 
-    /// Notes which version of the rules `rosters` have opened. Clones of this network learn it too.
+    /// The newest version of the rules that is known to be open.
+    pub fn protocol(&self) -> Protocol {
+        Protocol(self.known_protocol.load(Relaxed))
+    }
+
+    /// Takes in the open `rosters`, which the caller has verified, and so their committees. Clones of this network learn them too.
     pub fn follow(&self, rosters: &Rosters) {
         (self.known_protocol).fetch_max(rosters.protocol().0, Relaxed);
+        self.known.follow(rosters);
+    }
+
+    /// Verifies and takes in those of `list` that it lacks, which must be the open rosters that come next.
+    pub fn learn(&self, mut list: Vec<ProvedRoster>) -> Result<(), Invalid> {
+        let mut rosters = Rosters::clone(&self.rosters());
+        list.retain(|proved| proved.roster.number > rosters.number());
+        rosters.extend(self, list)
+    }
+
+    /// The open rosters that it has taken in.
+    pub fn rosters(&self) -> Arc<Rosters> {
+        self.known.rosters()
+    }
+
+    /// The same network, for a process that knows only the genesis. What either learns, the other does not.
+    pub fn at_genesis(&self) -> Self {
+        Self {
+            known: Known::new(Rosters::new(self)).into(),
+            known_protocol: Arc::new(self.genesis.protocol().0.into()),
+            ..self.clone()
+        }
     }
 
     /// Notes the `next` sequence of a verified quorum read. One in a later lane proves that the network thaws.
@@ -247,14 +276,27 @@ impl Network {
         }
     }
 
-    /// Whose signatures count.
+    /// The newest committee that is known.
     pub fn committee(&self) -> &Committee {
-        &self.committee
+        self.committees().last().expect("there are the founders")
     }
 
-    /// The committee that the roster with this `number` formed. Only that of the genesis, which is 0, can be known yet.
+    /// Every committee that is known, from that of the genesis on.
+    pub fn committees(&self) -> impl Iterator<Item = &Arc<Committee>> {
+        self.known.committees()
+    }
+
+    /// The committee that the roster with this `number` formed. That of the genesis is 0.
     pub fn committee_numbered(&self, number: u16) -> Result<&Committee, Invalid> {
-        require(number == 0, Invalid::Committee).map(|()| &self.committee)
+        let found = self.committees().find(|it| it.number() == number);
+        found.map(Arc::as_ref).ok_or(Invalid::Committee)
+    }
+
+    /// Checks that no later committee is known than the one with this `number`. What a quorum once certified stays true. But what
+    /// it says of the present counts only until then, since retired keys may fall into any hands.
+    pub fn check_is_newest(&self, number: u16) -> Result<(), Invalid> {
+        self.committee_numbered(number)?;
+        require(number == self.committee().number(), Invalid::Replaced)
     }
 
     /// The key of `seat` in the committee with this `number`.
@@ -267,11 +309,11 @@ impl Network {
     pub(crate) fn key_of_generation(
         &self,
         seat: ValidatorId,
-        generation: u8,
+        generation: Generation,
     ) -> Result<&Address, Invalid> {
-        let key = self.key_in(0, seat)?;
-        let is_known = generation == self.committee.generation(seat);
-        require(is_known, Invalid::Committee).map(|()| key)
+        require(self.validators().contains(&seat), Invalid::Signer)?;
+        let key = self.committee().key_of_generation(seat, generation);
+        key.ok_or(Invalid::Committee)
     }
 
     /// The parameters.

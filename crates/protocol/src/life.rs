@@ -3,7 +3,7 @@
 //! A process that cannot prove its store whole takes a new life, and its peers then refuse the old one.
 //! `journal/decisions/lineup-formats.md` says why the bytes are as they are.
 
-use crate::{Address, Invalid, Network, Statement, ValidatorId, verify::require};
+use crate::{Address, Generation, Invalid, Network, Statement, ValidatorId, verify::require};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, io};
 
@@ -21,18 +21,18 @@ impl Life {
     pub const ZERO: Self = Self(0);
 
     /// The life with these parts, unless the generation has over 7 bits or the number over 56.
-    pub fn new(generation: u8, number: u64) -> Option<Self> {
+    pub fn new(generation: Generation, number: u64) -> Option<Self> {
         let fits = generation >> GENERATION_BITS == 0 && number >> NUMBER_BITS == 0;
         fits.then_some(Self(u64::from(generation) << NUMBER_BITS | number))
     }
 
     /// The lowest life that the key of this `generation` can have. It is above all that earlier keys can name.
-    pub fn lowest(generation: u8) -> Option<Self> {
+    pub fn lowest(generation: Generation) -> Option<Self> {
         Self::new(generation, 0)
     }
 
     /// How many keys the seat had before the one that this life belongs to.
-    pub fn generation(self) -> u8 {
+    pub fn generation(self) -> Generation {
         (self.0 >> NUMBER_BITS) as u8
     }
 

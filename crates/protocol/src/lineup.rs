@@ -53,7 +53,15 @@ impl LineupId {
         hash: Digest([0; 32]),
     };
 
-    /// Whether it is that.
+    /// What a vote to open a roster names: the `committee` that gives it, and no lives.
+    pub fn of_committee(committee: u16) -> Self {
+        Self {
+            committee,
+            ..Self::ZERO
+        }
+    }
+
+    /// Whether it is [`Self::ZERO`].
     pub fn is_zero(&self) -> bool {
         *self == Self::ZERO
     }

@@ -110,6 +110,7 @@ impl ManyProof {
     pub fn verify(&self, network: &Network, query: &ManyQuery) -> Result<Vec<Balance>, Invalid> {
         let is_quorum = (network.quorum()..=network.size()).contains(&self.witnesses.len());
         require(is_quorum, Invalid::Quorum)?;
+        network.check_is_newest(self.committee)?;
         let queries = query.queries();
         require(
             queries.len() == self.counters.len() && queries.len() <= MAX_QUERIES,

@@ -3,7 +3,7 @@
 //! A lineup goes just ahead of a time or a list, behind a *mark*: that time or count with every bit set. A committee's
 //! number takes the high half of a list's count. A build that knows of neither fails to read such a value.
 
-use crate::{Invalid, Lineup, LineupId, verify::require};
+use crate::{Generation, Invalid, Lineup, LineupId, verify::require};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 
@@ -12,6 +12,7 @@ pub(crate) trait Name: BorshSerialize + BorshDeserialize + Default + PartialEq {
 
 impl Name for Lineup {}
 impl Name for LineupId {}
+impl Name for Generation {}
 
 /// Writes `time` under `name`. A time that is itself a mark follows one, so every value can be read back.
 pub(crate) fn write_time<N: Name>(

@@ -1,13 +1,11 @@
 //! Rosters: the changes that operators make to a network after its genesis, which is roster 0.
 //!
-//! A roster can raise the [`Protocol`], and move validators. Until it is final it is a *draft*. It takes three [`Step`]s, and
+//! A roster can raise the [`Protocol`], move validators, and give seats new keys. Until it is final it is a *draft*. It takes three [`Step`]s, and
 //! each needs a quorum's [`Ballot`]s from one checkpoint turn. `roster.rs` in `lantern-safety` says when those are signed.
-//!
-//! The formats have room for a seat's key to change. This build refuses such a roster.
 
 mod chain;
 
-pub use chain::Rosters;
+pub use chain::{Misfit, Rosters};
 
 use crate::{
     Claim, Digest, Invalid, LineupId, Member, Network, Protocol, SecretKey, Signature, Statement,
@@ -53,12 +51,28 @@ impl Descriptor {
         previous: Digest,
         endpoint: &str,
     ) -> Result<Self, Invalid> {
-        require(Self::is_endpoint(endpoint), Invalid::Encoding)?;
         let committee = network.committee();
         let seat = committee.validator(&key.address()).ok_or(Invalid::Signer)?;
+        let name = &committee.members()[usize::from(seat)].name;
+        Self::taking(seat, name, network, key, previous, endpoint)
+    }
+
+    /// The same, for a `key` that is to take `seat` under this `name`.
+    pub fn taking(
+        seat: ValidatorId,
+        name: &str,
+        network: &Network,
+        key: &SecretKey,
+        previous: Digest,
+        endpoint: &str,
+    ) -> Result<Self, Invalid> {
+        require(Self::is_endpoint(endpoint), Invalid::Encoding)?;
         let mut descriptor = Self {
             seat,
-            member: committee.members()[usize::from(seat)].clone(),
+            member: Member {
+                name: name.into(),
+                key: key.address(),
+            },
             endpoint: endpoint.into(),
             extension: String::new(),
             signature: Signature::default(),
@@ -76,6 +90,12 @@ impl Descriptor {
         text.len() <= Self::MAX_TEXT
             && text.bytes().all(is_plain)
             && text.rsplit_once(':').is_some_and(has_parts)
+    }
+
+    /// Whether `text` can be a newcomer's name: short, and with nothing in it that could disguise it on a terminal.
+    pub fn is_name(text: &str) -> bool {
+        let is_plain = |it: char| it.is_alphanumeric() || it == ' ' || it.is_ascii_punctuation();
+        (1..=Self::MAX_TEXT).contains(&text.len()) && text.chars().all(is_plain)
     }
 
     fn message(&self, network: &Network, previous: Digest) -> Vec<u8> {
@@ -121,7 +141,7 @@ impl Roster {
     }
 }
 
-/// This checks the descriptors. Only [`Rosters`] can tell whether it comes next.
+/// This checks the descriptors. Only [`Rosters`] can tell whether it comes next, and whether their keys may have those seats.
 impl Verify for Roster {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         let descriptors = &self.descriptors;
@@ -131,9 +151,11 @@ impl Verify for Roster {
 
         let mut claims = Claims::default();
         for descriptor in descriptors {
-            let holder = (network.committee().members()).get(usize::from(descriptor.seat));
-            let is_unchanged = *holder.ok_or(Invalid::Signer)? == descriptor.member;
-            require(is_unchanged, Invalid::Version)?;
+            require(
+                network.validators().contains(&descriptor.seat),
+                Invalid::Signer,
+            )?;
+            require(!descriptor.member.key.is_weak(), Invalid::WeakKey)?;
             let is_short = descriptor.extension.len() <= Descriptor::MAX_TEXT;
             require(is_short, Invalid::Size)?;
             let has_endpoint = Descriptor::is_endpoint(&descriptor.endpoint);
@@ -184,7 +206,7 @@ pub struct Ballot {
     pub step: Step,
     /// The draft's id.
     pub roster: Digest,
-    /// The lineup that it counts in. A vote to open has the zero one, so clients need know no other.
+    /// The lineup that it counts in. A vote to open names [only its committee](LineupId::of_committee), so clients need know no lineup.
     pub lineup: LineupId,
 }
 
@@ -209,10 +231,10 @@ impl BorshDeserialize for Ballot {
 }
 
 impl Ballot {
-    /// Checks that a vote to open names no lineup.
+    /// Checks that a vote to open names no lives.
     pub(crate) fn check_fields(&self) -> Result<(), Invalid> {
         require(
-            self.step != Step::Open || self.lineup.is_zero(),
+            self.step != Step::Open || self.lineup == LineupId::of_committee(self.lineup.committee),
             Invalid::Encoding,
         )
     }
@@ -249,9 +271,25 @@ pub struct ProvedRoster {
     pub step: Step,
     /// Their signatures, in rising order of signer.
     pub signatures: Vec<BallotSignature>,
-    /// Their lineup. JSON carries only open rosters, whose ballots name none.
-    #[serde(skip)]
+    /// The number of the committee that signed. It is left out if that is the genesis's.
+    // In full this is their lineup. JSON carries only open rosters, whose ballots name no more of that.
+    #[serde(rename = "committee", default, with = "only_committee")]
+    #[serde(skip_serializing_if = "LineupId::is_zero")]
+    #[schema(value_type = u16)]
     pub lineup: LineupId,
+}
+
+mod only_committee {
+    use super::LineupId;
+    use serde::{Deserialize as _, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(lineup: &LineupId, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u16(lineup.committee)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<LineupId, D::Error> {
+        u16::deserialize(from).map(LineupId::of_committee)
+    }
 }
 
 impl BorshSerialize for ProvedRoster {

@@ -1,6 +1,9 @@
 //! The keys and shares of short receipts, as bytes. `lantern-short` makes and checks them.
 
-use crate::{Digest, Lineup, Millis, Statement, marked, text::hex_bytes};
+use crate::{
+    Claim, Digest, Generation, Invalid, Lineup, Millis, Network, Signed, Statement, marked,
+    text::hex_bytes,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -31,6 +34,24 @@ pub struct ShortKey {
 
 impl Statement for ShortKey {
     const DOMAIN: &'static str = "lantern/short-key";
+}
+
+impl Signed<ShortKey> {
+    /// Checks that a key of its seat has signed this, and says which. Its bytes do not.
+    pub fn generation(&self, network: &Network) -> Result<Generation, Invalid> {
+        let message = self.statement.message(network);
+        for generation in (0..=network.committee().generation(self.signer)).rev() {
+            let claim = Claim {
+                signer: network.key_of_generation(self.signer, generation)?,
+                message: &message,
+                signature: &self.signature,
+            };
+            if network.holds(&[(ShortKey::DOMAIN, claim)]) {
+                return Ok(generation);
+            }
+        }
+        Err(Invalid::Signature)
+    }
 }
 
 /// What a request for shares is asked on. Only shares of one occasion add up, so none is added to one that a lost disk has forgotten.

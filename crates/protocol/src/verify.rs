@@ -43,8 +43,12 @@ pub enum Invalid {
     Version,
     #[error("a parameter of the network is out of range")]
     Parameter,
-    #[error("this is from a committee of validators that this build does not know; upgrade")]
+    #[error(
+        "this is signed by validators that are newer than any roster known here; fetch the rosters"
+    )]
     Committee,
+    #[error("this is signed by validators whose keys have since changed; ask again")]
+    Replaced,
 }
 
 /// Fails with `error` unless `condition` holds.

@@ -8,6 +8,7 @@
 //! 2. A start keeps its life only if its *keeper* shows its store whole (`keeper.rs`). Any other signs a *claim* to a higher one (`own.rs`).
 //! 3. It *lodges* that claim with its peers, who raise their floors. Each then *reports* its locks and its floors (`report.rs`).
 //! 4. It takes those on, and is *admitted* once it has enough reports (`admission.rs`).
+//! 5. A seat's new key is one more life (`keys.rs`).
 //!
 //! # Why that is safe
 //!
@@ -35,6 +36,7 @@
 mod admission;
 mod floors;
 mod keeper;
+mod keys;
 mod leaving;
 mod own;
 mod report;

@@ -34,8 +34,8 @@ mod signed;
 
 use crate::{Pending, Record, Safety, WallTime};
 use lantern_protocol::{
-    Ballot, BallotSignature, Lineup, Protocol, ProvedRoster, Rank, Roster, Rosters, Signed, Step,
-    ValidatorId,
+    Ballot, BallotSignature, Lineup, LineupId, Protocol, ProvedRoster, Rank, Roster, Rosters,
+    Signed, Step, ValidatorId,
     wire::{Reply, Report, RequestError},
 };
 use std::collections::{BTreeMap, VecDeque};
@@ -64,13 +64,17 @@ impl Safety {
 
     /// Takes in a verified proof, and logs it if it moves the chain on. Returns whether it did.
     pub fn learn_roster(&mut self, proved: ProvedRoster) -> bool {
-        let had_lineups = self.has_lineups();
+        let (had_lineups, committee) = (self.has_lineups(), self.committee().number());
         let is_news = self.rosters.learn(proved.clone());
         if is_news {
             self.wal.append(Record::Roster(Box::new(proved)));
+            self.network.follow(&self.rosters);
         }
         if self.has_lineups() && !had_lineups {
             self.on_lineups_opened();
+        }
+        if self.committee().number() != committee {
+            self.on_committee_formed();
         }
         is_news
     }
@@ -112,7 +116,8 @@ impl Safety {
             self.ballots.cast.insert(ballot.step, ballot);
             return None;
         }
-        let signed = self.sign(ballot);
+        let lineup = LineupId::of_committee(self.committee().number());
+        let signed = self.sign(Ballot { lineup, ..ballot });
         let own = self.wal.hold(signed.clone());
         self.ballots.unsynced.push_back(own);
         Some(self.wal.hold(signed))

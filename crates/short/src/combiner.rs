@@ -17,21 +17,34 @@ pub struct Combiner {
     keys: ShortKeys,
     liars: BTreeSet<ValidatorId>,
     searches: usize,
+    /// The number of the committee that those lied in.
+    committee: u16,
 }
 
 type Offer<'a> = (ValidatorId, (&'a Checked, &'a BlsSignature));
 
 impl Combiner {
+    /// Turns to the newest committee, and returns its number. Only what is heard in that one may be passed to it.
+    pub fn follow(&mut self, network: &Network) -> u16 {
+        let newest = network.committee().number();
+        if std::mem::replace(&mut self.committee, newest) != newest {
+            self.liars.clear();
+        }
+        newest
+    }
+
     /// Takes the key that the validator in `seat` sent, unless it has sent one before.
     pub fn learn(&mut self, network: &Network, seat: ValidatorId, key: &Signed<ShortKey>) {
-        if self.lacks_key(seat) && (key.signer != seat || self.keys.learn(network, key).is_err()) {
+        if self.lacks_key(network, seat)
+            && (key.signer != seat || self.keys.learn(network, key).is_err())
+        {
             self.liars.insert(seat);
         }
     }
 
     /// Whether to ask the validator in `seat` for its key.
-    pub fn lacks_key(&self, seat: ValidatorId) -> bool {
-        self.keys.of(seat).is_empty() && !self.liars.contains(&seat)
+    pub fn lacks_key(&self, network: &Network, seat: ValidatorId) -> bool {
+        self.keys.of(network.committee(), seat).next().is_none() && !self.liars.contains(&seat)
     }
 
     /// The keys that its receipts are made with.
@@ -59,7 +72,7 @@ impl Combiner {
     ) -> Option<ShortReceipt> {
         let salt = settled.transfer.reference.0;
         let offers = shares.iter().filter_map(|(&seat, share)| {
-            let key = self.keys.of(seat).first()?;
+            let key = self.keys.of(network.committee(), seat).next()?;
             let is_wanted = wanted.is_none_or(|wanted| wanted.names(&salt, seat, key.bytes()));
             (is_wanted && !self.liars.contains(&seat)).then_some((seat, (key, share)))
         });

@@ -6,7 +6,8 @@ use blst::{
     min_sig::{PublicKey, Signature},
 };
 use lantern_protocol::{
-    BlsKey, BlsSignature, Invalid, Network, Reference, ShortKey, Signed, ValidatorId, Verify as _,
+    BlsKey, BlsSignature, Committee, Generation, Invalid, Network, Reference, ShortKey, Signed,
+    ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -45,6 +46,8 @@ pub struct ShortKeys(BTreeMap<ValidatorId, Vec<Checked>>);
 #[derive(Clone, Debug)]
 pub(crate) struct Checked {
     certified: Signed<ShortKey>,
+    /// That of the validator's key which certified it.
+    generation: Generation,
     pub point: PublicKey,
 }
 
@@ -66,22 +69,32 @@ impl ShortKeys {
         certified: &Signed<ShortKey>,
     ) -> Result<(), Invalid> {
         let (seat, claimed) = (certified.signer, &certified.statement);
-        let known = self.of(seat);
-        if known.len() >= KEYS_PER_SEAT || known.iter().any(|it| *it.bytes() == claimed.key) {
+        let known = self.0.get(&seat).map_or(&[][..], Vec::as_slice);
+        if known.iter().any(|it| it.certified == *certified) {
             return Ok(());
         }
 
         if claimed.epoch != network.committee().epoch() {
             return Err(Invalid::Signer);
         }
-        certified.verify(network)?;
+        let generation = certified.generation(network)?;
+        let known = known.iter().filter(|it| it.generation == generation);
+        if known.clone().count() >= KEYS_PER_SEAT
+            || known.clone().any(|it| *it.bytes() == claimed.key)
+        {
+            return Ok(());
+        }
         let point = PublicKey::key_validate(&claimed.key.0).or(Err(Invalid::WeakKey))?;
         if !is_signed(&[&point], POSSESSING, &claimed.key.0, &claimed.possession) {
             return Err(Invalid::Signature);
         }
 
         let certified = certified.clone();
-        (self.0.entry(seat).or_default()).push(Checked { certified, point });
+        (self.0.entry(seat).or_default()).push(Checked {
+            certified,
+            generation,
+            point,
+        });
         Ok(())
     }
 
@@ -93,14 +106,23 @@ impl ShortKeys {
         }
     }
 
-    /// How many validators it has a key of.
+    /// How many validators it has a key of. One that has been replaced counts too.
     pub fn seats(&self) -> usize {
         self.0.len()
     }
 
+    /// How many of the newest committee it has a key of.
+    pub fn seats_in_office(&self, network: &Network) -> usize {
+        self.hints(network, Reference::default()).seats().count()
+    }
+
     /// What a till tells the payer of `reference`, so as to get a short receipt that these keys verify.
     pub fn hints(&self, network: &Network, reference: Reference) -> KeyHints {
-        let first = |seat| self.of(seat).first().map(Checked::bytes);
+        let first = |seat| {
+            self.of(network.committee(), seat)
+                .next()
+                .map(Checked::bytes)
+        };
         KeyHints::new(network, &reference.0, first)
     }
 
@@ -128,20 +150,31 @@ impl ShortKeys {
             return Err(Invalid::Quorum.into());
         }
 
-        let points = signers.seats().map(|seat| {
-            let is_named = |key: &&Checked| signers.names(&signature.0, seat, key.bytes());
-            let key = self.of(seat).iter().find(is_named);
-            key.map(|key| &key.point).ok_or(Refusal::UnknownKey(seat))
-        });
-        let points = points.collect::<Result<Vec<_>, _>>()?;
+        // It names no committee. But its signers must all have sat in one, since each has `f` liars of its own.
+        let points_in = |committee: &Committee| {
+            let points = signers.seats().map(|seat| {
+                let is_named = |key: &&Checked| signers.names(&signature.0, seat, key.bytes());
+                let key = self.of(committee, seat).find(is_named);
+                key.map(|key| &key.point).ok_or(Refusal::UnknownKey(seat))
+            });
+            points.collect::<Result<Vec<_>, _>>()
+        };
+        let in_any = || network.committees().find_map(|it| points_in(it).ok());
+        let points = points_in(network.committee()).or_else(|why| in_any().ok_or(why))?;
         if !is_signed(&points, SIGNING, &settled.message(network), signature) {
             return Err(Invalid::Signature.into());
         }
         Ok(*settled)
     }
 
-    pub(crate) fn of(&self, seat: ValidatorId) -> &[Checked] {
-        self.0.get(&seat).map_or(&[], Vec::as_slice)
+    /// Those of the validator that has `seat` in `committee`.
+    pub(crate) fn of(
+        &self,
+        committee: &Committee,
+        seat: ValidatorId,
+    ) -> impl Iterator<Item = &Checked> + use<'_> {
+        let generation = committee.generation(seat);
+        (self.0.get(&seat).into_iter().flatten()).filter(move |it| it.generation == generation)
     }
 }
 

@@ -6,6 +6,7 @@
 //! `SPOILED` lets no checkpoint be made in the storm.
 //! `LISTED` has validators list the gateways.
 //! `ROSTERS` gives operators who quarrel over rosters.
+//! `KEYS` has their drafts change keys.
 //! `FENCES` founds the network in version 1, and `UPGRADE` does too, but opens version 2 in mid-run.
 
 use lantern_sim::{Options, sweep};
@@ -36,6 +37,7 @@ fn main() -> ExitCode {
         rosters: std::env::var_os("ROSTERS").is_some(),
         fences: std::env::var_os("FENCES").is_some(),
         upgrade: std::env::var_os("UPGRADE").is_some(),
+        keys: std::env::var_os("KEYS").is_some(),
         ..Options::default()
     };
     let sweep = sweep(

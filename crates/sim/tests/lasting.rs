@@ -153,6 +153,7 @@ impl Attack {
                 LIAR,
                 key,
                 RelayedMessage {
+                    generation: 0,
                     to: VICTIM,
                     payload,
                 },

@@ -144,7 +144,7 @@ struct SlowToRead {
 impl Machine for SlowToRead {
     fn handle(&mut self, now: Time, input: Input) {
         let is_waiting = self.reads_at.is_none_or(|at| now.steady < at);
-        if let Input::Reply(peer, answer) = &input
+        if let Input::Reply(peer, answer, _) = &input
             && matches!(answer.reply, Reply::Report(_))
             && is_waiting
         {

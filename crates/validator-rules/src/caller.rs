@@ -1,6 +1,6 @@
 //! Who is asking, and the way back to them.
 
-use lantern_protocol::ValidatorId;
+use lantern_protocol::{Generation, ValidatorId};
 
 /// The driver's name for one accepted connection. Never reused.
 pub type Connection = u64;
@@ -14,6 +14,8 @@ pub struct Caller {
     pub source: Source,
     /// The version of the wire that the connection agreed on.
     pub version: u8,
+    /// If it is a validator's: the generation of the key that it proved.
+    pub generation: Generation,
 }
 
 /// Whom a caller's requests are charged to. Anyone can open many connections, so limits are kept by this instead.

@@ -14,7 +14,7 @@ use super::{
     replica::{Defences, Located},
 };
 use lantern_protocol::{
-    Millis, Roster, ValidatorId, Verified,
+    Generation, Millis, Roster, ValidatorId, Verified,
     wire::{ReplyFrame, RequestFrame},
 };
 use lantern_safety::{
@@ -30,8 +30,8 @@ pub const TICK: Millis = 10;
 pub enum Input {
     /// A request arrived. Those of one connection should keep their order.
     Request(Caller, Verified<RequestFrame>),
-    /// An answer arrived on the connection dialled to this peer.
-    Reply(ValidatorId, Verified<ReplyFrame>),
+    /// An answer arrived on the connection dialled to this peer, whose key has that generation.
+    Reply(ValidatorId, Verified<ReplyFrame>, Generation),
     /// Every record before this index is durable.
     Synced(u64),
     /// The anchor has confirmed a round.

@@ -85,7 +85,7 @@ use finish::Finisher;
 use follow::Follower;
 use jobs::Outcome;
 use lantern_protocol::{
-    Account, Address, ValidatorId,
+    Account, Address, Committee, ValidatorId,
     wire::{AccountInfo, Phase, Reply, ReplyFrame, RequestError, RequestFrame, Status},
 };
 use lantern_safety::{Cursors, Duration, SHARDS};
@@ -114,6 +114,8 @@ pub struct Handover(rejoin::Handover, lives::Patience);
 #[derive(Debug)]
 pub struct Validator {
     replica: Replica,
+    /// The one that its components know.
+    committee: std::sync::Arc<Committee>,
     net: Net,
     follower: Follower,
     finisher: Finisher,
@@ -140,7 +142,7 @@ impl Machine for Validator {
         self.replica.set_now(now.typed());
         let had_lineups = self.replica.safety().has_lineups();
 
-        match input {
+        match self.seated(input) {
             Input::Room(bytes) => self.room.set(bytes),
             Input::Request(caller, ask)
                 if self.net.is_full_for(caller.source) && !self.is_for_roll_calls(&ask.request) => {
@@ -149,7 +151,8 @@ impl Machine for Validator {
                 let RequestFrame { id, request } = ask.into_inner();
                 self.on_request(Return::to(caller, id), caller.source.validator(), request);
             }
-            Input::Reply(peer, answer) => {
+            Input::Reply(peer, _, generation) if !self.safety().holds_seat(peer, generation) => {}
+            Input::Reply(peer, answer, _) => {
                 let now = self.replica.now().steady;
                 self.net.on_heard(peer, answer.id, now);
                 self.on_answer(peer, answer.into_inner());
@@ -191,6 +194,7 @@ impl Machine for Validator {
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
         }
+        self.follow_committee();
         if self.replica.safety().has_lineups() {
             if !had_lineups {
                 self.joining.on_switch(&self.replica, &mut self.net);
@@ -214,6 +218,7 @@ impl Validator {
         let validators = replica.network().size();
         let mut net = Net::new(&replica, first_id);
         Self {
+            committee: replica.safety().committee().clone(),
             follower: Follower::new(&replica, cursors),
             finisher: Finisher::new(replica.hasher()),
             reads: Reads::new(first_id, replica.hasher().clone()),
@@ -236,7 +241,38 @@ impl Validator {
         }
     }
 
+    /// A caller whose key does not hold its seat is a stranger.
+    fn seated(&self, mut input: Input) -> Input {
+        if let Input::Request(caller, _) = &mut input
+            && let Source::Validator(seat) = caller.source
+            && !self.safety().holds_seat(seat, caller.generation)
+        {
+            caller.source = Source::Stranger(seat.into());
+        }
+        input
+    }
+
+    /// Once a seat has a new key, nothing that the old one has said may pass for the new one's word.
+    fn follow_committee(&mut self) {
+        let committee = self.replica.safety().committee();
+        if committee.number() == self.committee.number() {
+            return;
+        }
+        let before = std::mem::replace(&mut self.committee, committee.clone());
+        for seat in before.differences(&self.committee) {
+            self.follower.forget_feed(seat);
+        }
+        self.reads.forget_readings();
+        self.joining.forget_peers();
+        self.replica.name_own_claims();
+    }
+
     fn tick(&mut self) {
+        if self.safety().is_retired() {
+            // Its peers may yet need the proof from it, which holds its own vote to open.
+            self.rostering.tick(&mut self.replica, &mut self.net);
+            return self.net.tick(&self.replica);
+        }
         let replica = &mut self.replica;
         let net = &mut self.net;
         let follower = &mut self.follower;
@@ -258,6 +294,9 @@ impl Validator {
             self.roll_call.tick(replica, net);
         }
         self.rostering.tick(replica, net);
+        if replica.safety().committee().number() != self.committee.number() {
+            return;
+        }
 
         if replica.is_voting() {
             if let Some(period) = self.finisher.begin_period(replica) {
@@ -365,7 +404,7 @@ impl Validator {
             }
             // A validator asks for nothing else before version 2.
             _ if !replica.safety().has_lineups() => {}
-            Reply::Claims(shown) => self.showing.on_claims(replica, peer, &shown),
+            Reply::Claims(shown) => self.showing.on_claims(replica, net, peer, &shown),
             Reply::Survey(survey) => self.joining.on_survey(replica, net, peer, id, &survey),
             Reply::LifeReport(report) => self.joining.on_report(replica, peer, id, report),
             _ => {}
@@ -418,6 +457,7 @@ impl Validator {
         for proved in rosters.open() {
             self.replica.learn_roster(proved.clone());
         }
+        self.follow_committee();
         if self.replica.safety().has_lineups() && !had_lineups {
             self.joining.on_switch(&self.replica, &mut self.net);
         }

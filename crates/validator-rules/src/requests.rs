@@ -80,6 +80,7 @@ impl Validator {
 
         let phase = self.replica.safety().phase();
         let is_ready = match (purpose, request) {
+            (Purpose::Peer, _) if self.replica.safety().is_retired() => false,
             (Purpose::Link, _) => true,
             (_, R::Ballot(_)) if self.replica.safety().is_switching() => true,
             // What these carry proves itself.

@@ -37,7 +37,7 @@ pub struct Identity {
     pub network: Arc<Network>,
     /// Its index in the committee.
     pub me: ValidatorId,
-    /// The key that the genesis lists at that index.
+    /// A key that the network knows to have that seat, or to have had it.
     pub key: SecretKey,
     /// Secret random bytes, new for each start. They key its hash tables against flooding.
     pub entropy: [u8; 32],
@@ -360,11 +360,19 @@ impl Restore {
             _ => {}
         }
 
+        let before = matches!(record, Record::Roster(_)).then(|| self.replay.committee().clone());
         let batch_at = |index| self.batches.get(index, disk);
-        match self
-            .indexes
-            .replay(&mut self.replay, record, weight, batch_at)
+        let replayed = (self.indexes).replay(&mut self.replay, record, weight, batch_at);
+        for seat in before
+            .iter()
+            .flat_map(|it| it.differences(self.replay.committee()))
         {
+            // That was a place in the feed of the key before.
+            if let Some(cursor) = self.cursors.get_mut(usize::from(seat)) {
+                *cursor = Default::default();
+            }
+        }
+        match replayed {
             Ok(Some(settled)) => {
                 self.indexes
                     .missing

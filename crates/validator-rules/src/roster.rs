@@ -89,7 +89,7 @@ impl Rostering {
                 .awaits_its_ballot(replica.now().wall, draft)
         };
         let page = RosterPage {
-            rosters: rosters.page_after(theirs),
+            rosters: rosters.verifiable_after(theirs),
             rank: rosters.rank(),
             approved: self.approved.as_ref().filter(is_to_come).map(Roster::id),
             newest: Protocol::NEWEST,

@@ -7,7 +7,7 @@ use super::survey::{Survey, persist};
 use crate::{options::FolderOptions, output::Output};
 use anyhow::{Context as _, Result, bail};
 use futures_util::future::join_all;
-use lantern_net::NetworkFolder;
+use lantern_net::{Dialer, NetworkFolder};
 use lantern_protocol::{Rosters, ValidatorId};
 use serde_json::json;
 use std::fmt::Write as _;
@@ -71,7 +71,7 @@ pub async fn run(options: &FolderOptions, out: Output) -> Result<()> {
 /// Where the validator in `seat` answers. The folder's own address comes first, since an operator may have chosen it.
 async fn find(folder: &NetworkFolder, rosters: &Rosters, seat: ValidatorId) -> Option<String> {
     let listed = folder.peers.validators[usize::from(seat)].as_str();
-    let dialer = folder.dialer(seat, None);
+    let dialer = Dialer::new(listed, *rosters.committee().key(seat)?, None);
     for place in std::iter::once(listed).chain(rosters.endpoints(seat)) {
         dialer.move_to(place);
         if persist(|| dialer.connect()).await.is_ok() {

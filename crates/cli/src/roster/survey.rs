@@ -141,6 +141,7 @@ async fn ask(
         };
         let mut rosters = rosters.borrow_mut();
         rosters.learn_all(std::mem::take(&mut page.rosters));
+        folder.network.follow(&rosters);
         if rosters.rank() >= page.rank || rosters.rank() == asked {
             return Ok(Answer::Page(*page));
         }

@@ -18,7 +18,7 @@ impl Client {
             let list = gateway.get("/v1/short-keys").await?;
             let mut keys = keys.lock().expect("no holder panics");
             (keys.learn_all(&self.network, &list)).map_err(|it| gateway.lied(it))?;
-            match keys.seats() >= self.network.quorum() {
+            match keys.seats_in_office(&self.network) >= self.network.quorum() {
                 true => Ok(()),
                 false => Err(gateway.miss("it has the short keys of fewer than a quorum")),
             }

@@ -44,7 +44,7 @@ use super::{
 use lantern_protocol::{
     Address, Bundle, Position, ValidatorId,
     api::{Code, PaymentEvent},
-    wire::Reply,
+    wire::{Notices, Payments, Reply},
 };
 use lantern_safety::Instant;
 use room::Room;
@@ -168,7 +168,26 @@ impl Feed {
         }
     }
 
+    /// `seat` has a new key. Its feed is read from the start, and no earlier vouch counts.
+    pub fn reseat(&mut self, context: &Context, seat: ValidatorId) {
+        let Some(source) = self.sources.get_mut(usize::from(seat)) else {
+            return;
+        };
+        *source = FeedSource::new(seat);
+        for ticket in self.subscribers.tickets() {
+            source.join(context.now, ticket, Some(Default::default()));
+        }
+        self.subscribers.forget_audits();
+    }
+
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
+        // So a cursor's place in a key's feed is that key's own word.
+        if let Reply::Notices(Notices { until, end, .. })
+        | Reply::Payments(Payments { until, end, .. }) = reply
+            && ![until, end].iter().all(|&it| context.is_own_feed(from, it))
+        {
+            return;
+        }
         let role = role_of(&self.fast, from);
         let source = &mut self.sources[usize::from(from)];
         let is_due = source.is_fetching_due(id);
@@ -253,7 +272,8 @@ impl Feed {
 
     fn learn_positions(&mut self, context: &Context) {
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
-            if let Some(end) = context.peers.position(validator) {
+            let end = context.peers.position(validator);
+            if let Some(end) = end.filter(|&end| context.is_own_feed(validator, end)) {
                 source.start_at(context.now, end);
             }
         }
@@ -275,8 +295,14 @@ impl Feed {
         client: Client,
         ticket: Ticket,
         accounts: Vec<Address>,
-        cursor: Option<Cursor>,
+        mut cursor: Option<Cursor>,
     ) {
+        for cursor in cursor.iter_mut() {
+            let places = cursor.places.iter_mut();
+            for (_, place) in places.filter(|(seat, it)| !context.is_own_feed(*seat, it.at)) {
+                place.at = Position::default();
+            }
+        }
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
             source.join(
                 context.now,

@@ -105,6 +105,13 @@ impl Subscribers {
         self.all.get_mut(&ticket)
     }
 
+    pub fn forget_audits(&mut self) {
+        for subscriber in self.all.values_mut() {
+            (subscriber.audit, subscriber.vouches) = Default::default();
+            subscriber.needs_audit = true;
+        }
+    }
+
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
         self.all.keys().copied()
     }

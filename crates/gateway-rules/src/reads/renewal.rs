@@ -3,7 +3,7 @@
 //! That loses its barriers. Liars can refuse any read, and change the lineup at will. So unless an honest validator is known to be
 //! among the refusers, a read first gets the bound on a delay, and twice as long each time.
 
-use super::{Kind, OpenRead};
+use super::{Kind, OpenRead, Reads, Results};
 use crate::context::{Context, RequestId};
 use lantern_protocol::ValidatorId;
 use lantern_safety::Duration;
@@ -13,6 +13,17 @@ use std::collections::BTreeSet;
 pub struct Refusals {
     pub by: BTreeSet<ValidatorId>,
     renewals: u32,
+}
+
+impl<Q: Kind> Reads<Q> {
+    /// The committee has changed, so no answer so far can be shown.
+    pub fn begin_again(&mut self, context: &mut Context) {
+        self.late.clear();
+        for (&id, open) in &mut self.open {
+            open.results = Results::new();
+            open.renew(context, id);
+        }
+    }
 }
 
 impl<Q: Kind> OpenRead<Q> {
@@ -25,9 +36,12 @@ impl<Q: Kind> OpenRead<Q> {
         if by.is_empty() || !is_due || self.read.lineup == *context.lineups.current() {
             return;
         }
-
-        self.refusals.by.clear();
         self.refusals.renewals += 1;
+        self.renew(context, id);
+    }
+
+    fn renew(&mut self, context: &mut Context, id: RequestId) {
+        self.refusals.by.clear();
         self.read.lineup = context.lineups.current().clone();
         self.digest = self.read.id();
         self.barriers.clear();

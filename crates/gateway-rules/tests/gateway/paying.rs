@@ -333,6 +333,7 @@ fn an_offer_to_relay_names_only_the_validators_that_the_gateway_hears() {
 fn relayed_requests_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
     let mut world = World::new(4, 20);
     let relayed = world.validators[1].sign(RelayedMessage {
+        generation: 0,
         to: 2,
         payload: Vec::new(),
     });
@@ -364,6 +365,7 @@ fn relayed_requests_are_carried_only_for_a_validator_that_keeps_saying_not_yet()
 
     // Its relayed messages share a link with our batches, so a liar must not be able to fill it.
     let relayed = world.validators[1].sign(RelayedMessage {
+        generation: 0,
         to: 3,
         payload: vec![0; 1 << 20],
     });

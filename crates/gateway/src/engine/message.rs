@@ -7,7 +7,7 @@ use lantern_gateway_rules::{
 };
 use lantern_net::Grant;
 use lantern_protocol::{
-    Address, Bundle, DoubleVote, SignedTransfer, Slot, ValidatorId, Verified,
+    Address, Bundle, DoubleVote, Generation, SignedTransfer, Slot, ValidatorId, Verified,
     api::{Outcome, PaymentEvent},
     wire::{Reply, ReplyFrame},
 };
@@ -52,7 +52,8 @@ pub enum Message {
     Resume(Ticket),
     Unsubscribe(Ticket),
     Checked(Findings),
-    Reply(ValidatorId, Verified<ReplyFrame>, Grant),
+    /// With the generation of the key that its link proved.
+    Reply(ValidatorId, Verified<ReplyFrame>, Grant, Generation),
     /// It has the version of the wire, if it is up.
     Link(ValidatorId, Option<u8>),
     Sibling(SiblingId, SiblingMessage, Grant),
@@ -73,7 +74,7 @@ impl Message {
     /// must not wait behind those, or the gateway would confirm least just when it is offered most. Nor must they wait
     /// behind receipts that are copied for subscribers.
     pub fn is_urgent(&self) -> bool {
-        if let Self::Reply(_, answer, _) = self {
+        if let Self::Reply(_, answer, ..) = self {
             return !matches!(answer.reply, Reply::Payments(_));
         }
         matches!(

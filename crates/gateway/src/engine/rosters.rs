@@ -15,7 +15,7 @@ impl Following {
     pub fn new(network: &Network) -> Self {
         Self {
             follower: RosterFollower::new(network, rand::random()),
-            rosters: watch::Sender::new(Rosters::new(network)),
+            rosters: watch::Sender::new(Rosters::clone(&network.rosters())),
             has_caught_up: watch::Sender::new(false),
         }
     }

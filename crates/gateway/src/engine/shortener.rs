@@ -10,7 +10,7 @@ use super::{
     workers::Workers,
 };
 use lantern_gateway_rules::Client;
-use lantern_protocol::{Network, Receipt, Verified, encode};
+use lantern_protocol::{Network, Occasion, Receipt, Verified, encode};
 use lantern_short::{Combiner, KeyHints, KeyList, Settled, ShortReceipt};
 use parking_lot::Mutex;
 use std::{
@@ -73,7 +73,7 @@ impl Shortener {
                 let settled = Settled::of(&self.network, &receipt, heard.occasion.as_ref()?);
                 let made = self.work(move |combiner, network| {
                     let known_liars = combiner.liars().len();
-                    learn(combiner, network, &heard);
+                    learn(combiner, network, &heard)?;
                     let made = combiner.combine(network, settled, &heard.shares, wanted.as_ref());
                     if combiner.liars().len() > known_liars {
                         tracing::warn!(validators = ?combiner.liars(), "sent false shares of short receipts");
@@ -114,7 +114,10 @@ impl Shortener {
         let (turn, length) = self.turns.take_paced(client, cost, LONGEST_TURN).await;
         let lacking = self.work(|combiner, network| {
             let seats = network.validators();
-            seats.filter(|&seat| combiner.lacks_key(seat)).collect()
+            combiner.follow(network);
+            seats
+                .filter(|&seat| combiner.lacks_key(network, seat))
+                .collect()
         });
         let keys_of = lacking.await?;
 
@@ -145,8 +148,15 @@ impl Shortener {
     }
 }
 
-fn learn(combiner: &mut Combiner, network: &Network, heard: &Heard) {
-    for (&seat, key) in &heard.keys {
-        combiner.learn(network, seat, key);
-    }
+/// Fails if the committee has changed since that was `heard`. A retired key's share would pass for its successor's lie.
+fn learn(combiner: &mut Combiner, network: &Network, heard: &Heard) -> Option<()> {
+    let committee = match heard.occasion.as_ref()? {
+        Occasion::Dated(_) => 0,
+        Occasion::Lineup(lineup) => lineup.committee(),
+    };
+    (combiner.follow(network) == committee).then(|| {
+        for (&seat, key) in &heard.keys {
+            combiner.learn(network, seat, key);
+        }
+    })
 }

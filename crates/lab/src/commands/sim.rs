@@ -54,6 +54,9 @@ pub struct Args {
     /// Found the network in version 1, and open version 2 in mid-run.
     #[arg(long)]
     upgrade: bool,
+    /// With `--rosters`: the drafts give seats new keys.
+    #[arg(long, requires = "rosters", conflicts_with_all = ["fences", "upgrade"])]
+    keys: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -77,6 +80,7 @@ pub fn run(
         rosters,
         fences,
         upgrade,
+        keys,
         narrate,
     }: Args,
     json: bool,
@@ -100,6 +104,7 @@ pub fn run(
             rosters,
             fences,
             upgrade,
+            keys,
             narrate,
         },
     );

@@ -65,6 +65,7 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
     let mut driver = driver(&hub, &links, &folder);
 
     let caller = Caller {
+        generation: 0,
         connection: 0,
         source: Source::Stranger(0),
         version: lantern_protocol::wire::VERSIONS.reads,

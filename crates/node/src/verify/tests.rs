@@ -50,6 +50,7 @@ fn connect(hub: &Hub, source: Source, connection: u64) -> Arc<Inbound> {
     let (connected, open) = Connected::new(
         hub,
         Caller {
+            generation: 0,
             connection,
             source,
             version: lantern_protocol::wire::VERSIONS.reads,
@@ -100,6 +101,7 @@ fn a_relay_is_not_penalised_for_what_a_messages_author_put_in_it() {
         3,
         &key(3),
         RelayedMessage {
+            generation: 0,
             to: 0,
             payload: vec![0xff],
         },
@@ -408,7 +410,11 @@ fn relayed_by(hub: &Hub, author: u8, payload: Vec<u8>) -> Vec<u8> {
         &hub.network,
         author.into(),
         &key(author),
-        RelayedMessage { to: 0, payload },
+        RelayedMessage {
+            generation: 0,
+            to: 0,
+            payload,
+        },
     );
     encode(&RequestFrame {
         id: 0,
@@ -482,6 +488,7 @@ fn the_requests_of_a_caller_that_has_hung_up_are_dropped_but_for_its_certificate
     let (connected, open) = Connected::new(
         &hub,
         Caller {
+            generation: 0,
             connection: 0,
             source: Source::Stranger(0),
             version: lantern_protocol::wire::VERSIONS.reads,
@@ -614,7 +621,7 @@ fn a_peers_long_answer_is_unread_until_the_rules_have_had_it_or_it_proves_invali
         source: 2,
         connection: 0,
     };
-    let peer = Inbound::new(lane, Origin::Callee(2));
+    let peer = Inbound::new(lane, Origin::Callee(2, 0));
     let budget = lantern_net::Budget::new(1 << 30, 1 << 30);
     let receive = |bytes: Vec<u8>| peer.receive(&hub, bytes, budget.charge(anyone(), 0));
     let answer = encode(&ReplyFrame {

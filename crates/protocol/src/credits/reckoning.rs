@@ -12,8 +12,8 @@
 
 use super::{Credits, CreditsQuery, verify_pages};
 use crate::{
-    Balance, Digest, Invalid, Network, Nonce, Query, ReadProof, Signed, Slot, ValidatorId, encode,
-    merkle,
+    Balance, Digest, Generation, Invalid, Network, Nonce, Query, ReadProof, Signed, Slot,
+    ValidatorId, encode, merkle, verify::require,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
@@ -32,6 +32,9 @@ pub struct Lack {
 struct Mark {
     numbering: Nonce,
     place: u64,
+    /// That of the key which named it. A retired key could have named its successor's numbering.
+    #[serde(default)]
+    generation: Generation,
 }
 
 /// For each of some validators, where it stood when it answered a read. Keep them, to learn later what has come since.
@@ -45,6 +48,7 @@ pub struct Numberings(BTreeMap<ValidatorId, Nonce>);
 /// What one validator has said.
 #[derive(Clone, Debug)]
 struct Said {
+    generation: Generation,
     numbering: Nonce,
     /// The place of its answer to the read, if it is a witness.
     read: Option<u64>,
@@ -55,6 +59,8 @@ struct Said {
 pub struct Reckoning {
     /// What the read proved.
     pub balance: Balance,
+    /// The one that answered it.
+    committee: u16,
     faults: usize,
     quorum: usize,
     /// Each witness's root, and its `credited`.
@@ -81,6 +87,7 @@ impl Reckoning {
         }
         Ok(Self {
             balance,
+            committee: proof.committee,
             faults: network.faults(),
             quorum: network.quorum(),
             witnesses,
@@ -105,6 +112,9 @@ impl Reckoning {
         pages: &[Signed<Credits>],
     ) -> Result<bool, Invalid> {
         verify_pages(network, &self.query(slots), pages)?;
+        let is_same = |page: &Signed<Credits>| page.statement.committee == self.committee;
+        require(pages.iter().all(is_same), Invalid::Replaced)?;
+        let committee = network.committee_numbered(self.committee)?;
         let mut witnessed = 0;
         for page in pages {
             let (signer, credits) = (page.signer, &page.statement);
@@ -112,7 +122,11 @@ impl Reckoning {
             let read = credits.read.filter(|read| Some(read.root) == root);
             let read = read.map(|read| read.place);
             let numbering = credits.numbering;
-            let said = self.said.entry(signer).or_insert(Said { numbering, read });
+            let said = self.said.entry(signer).or_insert(Said {
+                generation: committee.generation(signer),
+                numbering,
+                read,
+            });
 
             // Once it has restarted, or forgotten what came after the read, its places say nothing of the read.
             if (said.numbering, said.read) != (numbering, read) {
@@ -202,15 +216,26 @@ impl Reckoning {
     /// The same, only for the witnesses whose `credited` is `wanted`.
     pub fn add_marks_if(&self, marks: &mut Marks, wanted: impl Fn(u128) -> bool) {
         for (&witness, &(_, credited)) in &self.witnesses {
-            let kept = marks.0.get(&witness).map(|mark| mark.numbering);
+            let kept = marks
+                .0
+                .get(&witness)
+                .map(|it| (it.generation, it.numbering));
             if let Some(&Said {
+                generation,
                 numbering,
                 read: Some(place),
             }) = self.said.get(&witness)
-                && kept != Some(numbering)
+                && kept != Some((generation, numbering))
                 && wanted(credited)
             {
-                marks.0.insert(witness, Mark { numbering, place });
+                marks.0.insert(
+                    witness,
+                    Mark {
+                        numbering,
+                        place,
+                        generation,
+                    },
+                );
             }
         }
     }
@@ -240,7 +265,9 @@ impl Reckoning {
     fn count_placed(&self, marks: &Marks, slot: Slot, fits: fn(Option<u64>, u64) -> bool) -> usize {
         let is_so = |(validator, place): &(&ValidatorId, &Option<u64>)| {
             marks.0.get(validator).is_some_and(|mark| {
-                mark.numbering == self.said[validator].numbering && fits(**place, mark.place)
+                let said = &self.said[validator];
+                (mark.generation, mark.numbering) == (said.generation, said.numbering)
+                    && fits(**place, mark.place)
             })
         };
         let places = self.places.get(&slot).into_iter().flatten();

@@ -1,7 +1,29 @@
 //! The chain of rosters, as validators, gateways and clients all keep it.
 
 use super::{ProvedRoster, Rank, Roster, Step};
-use crate::{Digest, Invalid, Network, Protocol, Verify as _, verify::require, wire::VERSIONS};
+use crate::{
+    Committee, Descriptor, Digest, Invalid, Network, Protocol, Verify as _, verify::require,
+    wire::VERSIONS,
+};
+use std::sync::Arc;
+
+/// Why a roster may not follow the newest open one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Misfit {
+    #[error("it does not follow the roster that is open")]
+    Place,
+    #[error("the version of the rules never falls")]
+    Protocol,
+    #[error("a key can change only once version 2 of the rules is open")]
+    NoLineups,
+    #[error("one roster can change at most {0} keys, since the others must admit the new ones")]
+    TooManyKeys(usize),
+    #[error("a name changes only with its key, and is then up to 512 bytes of plain text")]
+    Name,
+    #[error("a new key must never have held a seat, and no seat can have over 128")]
+    Key,
+}
 
 /// Every roster that has opened, and the best proof for the next. It takes only what extends it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,17 +33,35 @@ pub struct Rosters {
     /// Of the newest that is open.
     id: Digest,
     protocol: Protocol,
+    committee: Arc<Committee>,
 }
 
 impl Rosters {
     /// The genesis alone.
     pub fn new(network: &Network) -> Self {
+        let founders = network.committees().next().expect("there are the founders");
+        Self::founded(network.id(), network.genesis().protocol(), founders.clone())
+    }
+
+    pub(crate) fn founded(id: Digest, protocol: Protocol, committee: Arc<Committee>) -> Self {
         Self {
             open: Vec::new(),
             next: None,
-            id: network.id(),
-            protocol: network.genesis().protocol(),
+            id,
+            protocol,
+            committee,
         }
+    }
+
+    /// Who holds the seats, by the open rosters.
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    /// Those of the descriptors of `roster`, which comes next, that change a key.
+    pub fn newcomers<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Descriptor> {
+        let is_new = |it: &&Descriptor| self.committee.key(it.seat) != Some(&it.member.key);
+        roster.descriptors.iter().filter(is_new)
     }
 
     /// The rosters that have opened, from roster 1 on.
@@ -91,19 +131,54 @@ impl Rosters {
         lacking.take(ProvedRoster::PAGE).cloned().collect()
     }
 
+    /// The same, but only as far as one committee has signed. The holder of that chain can verify all of it at once.
+    pub fn verifiable_after(&self, rank: Rank) -> Vec<ProvedRoster> {
+        let mut page = self.page_after(rank);
+        let first = page.first().map(|proved| proved.lineup.committee);
+        page.retain(|proved| Some(proved.lineup.committee) == first);
+        page
+    }
+
     /// Whether `roster` may follow the newest open one.
     pub fn admits(&self, roster: &Roster) -> bool {
-        usize::from(roster.number) == self.open.len() + 1
-            && roster.previous == self.id
-            && roster.protocol >= self.protocol
+        self.committee_after(roster).is_ok()
+    }
+
+    /// Who would hold the seats if `roster` opened next.
+    pub fn committee_after(&self, roster: &Roster) -> Result<Arc<Committee>, Misfit> {
+        let check = |is_so: bool, misfit| is_so.then_some(()).ok_or(misfit);
+        let is_next = usize::from(roster.number) == self.open.len() + 1;
+        check(is_next && roster.previous == self.id, Misfit::Place)?;
+        check(roster.protocol >= self.protocol, Misfit::Protocol)?;
+
+        let members = self.committee.members();
+        let has_name = |it: &Descriptor| match members.get(usize::from(it.seat)) {
+            Some(held) if held.key == it.member.key => held.name == it.member.name,
+            _ => Descriptor::is_name(&it.member.name),
+        };
+        check(roster.descriptors.iter().all(has_name), Misfit::Name)?;
+
+        let (changed, faults) = (self.newcomers(roster).count(), (members.len() - 1) / 3);
+        if changed == 0 {
+            return Ok(self.committee.clone());
+        }
+        check(self.protocol >= Protocol::LINEUPS, Misfit::NoLineups)?;
+        check(changed <= faults, Misfit::TooManyKeys(faults))?;
+        let next = self.committee.with(roster.number, self.newcomers(roster));
+        next.map(Arc::new).ok_or(Misfit::Key)
     }
 
     /// Takes in a proof, which the caller has verified. Returns whether that moved the chain on.
     pub fn learn(&mut self, proved: ProvedRoster) -> bool {
-        if proved.rank() <= self.rank() || !self.admits(&proved.roster) {
+        // Only the committee in office chooses the next roster. Keys that it has replaced may be in any hands.
+        if proved.rank() <= self.rank() || proved.lineup.committee != self.committee.number() {
             return false;
         }
+        let Ok(committee) = self.committee_after(&proved.roster) else {
+            return false;
+        };
         if proved.step == Step::Open {
+            self.committee = committee;
             (self.id, self.protocol) = (proved.roster.id(), proved.roster.protocol);
             self.open.push(proved);
             self.next = None;
@@ -113,14 +188,12 @@ impl Rosters {
         true
     }
 
-    /// Verifies and takes in each of `list`, which must be the open rosters that come next.
+    /// Verifies and takes in each of `list`, which must be the open rosters that come next. The `network` follows them.
     pub fn extend(&mut self, network: &Network, list: Vec<ProvedRoster>) -> Result<(), Invalid> {
         list.into_iter().try_for_each(|proved| {
             proved.verify(network)?;
-            require(
-                proved.step == Step::Open && self.learn(proved),
-                Invalid::Order,
-            )
+            let is_next = proved.step == Step::Open && self.learn(proved);
+            require(is_next, Invalid::Order).map(|()| network.follow(self))
         })
     }
 

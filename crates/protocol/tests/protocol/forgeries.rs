@@ -170,6 +170,7 @@ impl Forger {
         self.statement(
             0,
             RelayedMessage {
+                generation: 0,
                 to: 1,
                 payload: encode(payload),
             },

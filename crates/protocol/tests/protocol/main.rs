@@ -10,6 +10,7 @@ mod double_votes;
 mod entries;
 mod fixture;
 mod forgeries;
+mod keys;
 mod lanes;
 mod lineups;
 mod longest;

@@ -119,7 +119,7 @@ fn old_validators_are_cut_off_from_finality_and_the_version_applies_from_the_ope
 }
 
 #[test]
-fn a_draft_holds_only_fresh_descriptors_of_the_keys_that_have_the_seats() {
+fn a_draft_holds_only_fresh_descriptors_that_their_own_keys_have_signed() {
     let check = |spoil: fn(&mut Vec<Descriptor>)| {
         spoilt(&draft(), |draft| spoil(&mut draft.descriptors)).verify(&network())
     };
@@ -128,7 +128,7 @@ fn a_draft_holds_only_fresh_descriptors_of_the_keys_that_have_the_seats() {
     assert_eq!(check(|all| all[1].seat = 4), Err(Invalid::Signer));
     assert_eq!(
         check(|all| all[0].member.key = address(ALICE)),
-        Err(Invalid::Version)
+        Err(Invalid::Signature)
     );
     assert_eq!(
         check(|all| all[0].endpoint = "evil:1".into()),

@@ -18,6 +18,7 @@ fn relayed(payload: &RelayPayload) -> Request {
         0,
         &validator(0),
         RelayedMessage {
+            generation: 0,
             to: 1,
             payload: encode(payload),
         },

@@ -47,6 +47,12 @@ impl Admission {
             ..Round::default()
         };
     }
+
+    /// The seats have other holders, so nothing that they have said counts.
+    pub fn forget_peers(&mut self) {
+        self.forget_reports();
+        self.denials.clear();
+    }
 }
 
 /// One try at counts b and c.
@@ -95,6 +101,8 @@ impl Lodging {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReportQuestion {
     peer: ValidatorId,
+    /// The number of the committee that it is asked in.
+    committee: u16,
     ours: Life,
     asked: Moment,
     /// The last slot of the page before, and what the pages so far have said of their sender.
@@ -115,7 +123,7 @@ pub enum NotAdopted {
     ImpossibleLock,
     /// Its sender's chain of rosters is ahead of ours.
     RostersAhead,
-    /// Our life or its sender's has changed.
+    /// Our life, its sender's or the committee has changed.
     Stale,
 }
 
@@ -252,6 +260,7 @@ impl Safety {
         let after = None;
         Some(ReportQuestion {
             peer,
+            committee: self.committee().number(),
             ours,
             asked,
             after,
@@ -262,7 +271,8 @@ impl Safety {
     pub fn is_question_current(&self, question: &ReportQuestion) -> bool {
         let round = &self.lives.admission.round;
         let is_latest = question.asked == (round.number, round.lodged.len());
-        self.life() == Some(question.ours) && (is_latest || question.after.is_some())
+        let is_ours = question.committee == self.committee().number();
+        is_ours && self.life() == Some(question.ours) && (is_latest || question.after.is_some())
     }
 
     /// Whether it must hold the feed of the sender of `report`, up to its position, before it can adopt that.
@@ -278,6 +288,7 @@ impl Safety {
         report: &LifeReport,
         cursor: Position,
     ) -> Result<Adopted<ReportQuestion>, NotAdopted> {
+        // A floor of a later committee than ours is not taken on, but then the report's roster is ahead, and it does not count.
         for claim in &report.floors.0 {
             self.raise_floor(now, claim);
         }
@@ -290,6 +301,9 @@ impl Safety {
             if self.rosters.rank() < proved.rank() {
                 return Err(NotAdopted::RostersAhead);
             }
+        }
+        if question.committee != self.committee().number() {
+            return Err(NotAdopted::Stale);
         }
 
         let reported = Reported {

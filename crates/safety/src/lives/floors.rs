@@ -18,15 +18,16 @@ struct Floor {
 }
 
 impl Safety {
-    /// The claim that is its floor for `seat`, unless that is life 0.
+    /// The claim that is its floor for `seat`, unless that is the lowest life of the seat's key.
     pub fn floor_claim(&self, seat: ValidatorId) -> Option<&Signed<Life>> {
-        self.lives.floors.0.get(&seat).map(|floor| &floor.claim)
+        let claim = self.lives.floors.0.get(&seat).map(|floor| &floor.claim);
+        claim.filter(|claim| self.holds_seat(seat, claim.statement.generation()))
     }
 
     /// It signs under no lineup that names a lower life for `seat`. Its own seat has one only for another process's claim.
     pub fn floor(&self, seat: ValidatorId) -> Life {
         self.floor_claim(seat)
-            .map_or(Life::ZERO, |claim| claim.statement)
+            .map_or(self.committee().lowest_life(seat), |claim| claim.statement)
     }
 
     /// When that floor rose.
@@ -34,20 +35,20 @@ impl Safety {
         (self.lives.floors.0.get(&seat)).map_or(Instant::ZERO, |floor| floor.risen_at)
     }
 
-    /// Every floor above life 0.
+    /// Every floor that is a claim.
     pub fn floors(&self) -> Claims {
+        let seats = self.lives.floors.0.keys();
         Claims(Vec::from_iter(
-            self.lives
-                .floors
-                .0
-                .values()
-                .map(|floor| floor.claim.clone()),
+            seats.filter_map(|&it| self.floor_claim(it)).cloned(),
         ))
     }
 
     /// Raises a floor to a verified `claim`, if that is higher. One for its own seat may [end its life](Self::is_superseded).
     pub fn raise_floor(&mut self, now: Instant, claim: &Signed<Life>) {
         assert!(self.has_lineups());
+        if !self.holds_seat(claim.signer, claim.statement.generation()) {
+            return;
+        }
         let is_foreign = claim.signer != self.me || self.meet_claim(claim.statement);
         if is_foreign && claim.statement > self.floor(claim.signer) {
             self.set_floor(now, claim.clone());
@@ -70,7 +71,8 @@ impl Safety {
         let names_us =
             self.life() == Some(named) || (named == Life::ZERO && self.is_leaving_life_0());
         let passes = |(&seat, floor): (_, &Floor)| lineup.life(seat) >= floor.claim.statement;
-        match names_us && self.lives.floors.0.iter().all(passes) {
+        let is_in_office = lineup.committee() == self.committee().number();
+        match is_in_office && names_us && self.lives.floors.0.iter().all(passes) {
             true => Ok(()),
             false => Err(RequestError::Fenced),
         }

@@ -159,7 +159,8 @@ impl Safety {
 
     fn latest_life(&self) -> Life {
         let claimed = self.lives.own.state.claimed.last().copied();
-        claimed.unwrap_or(self.admitted_life())
+        let lowest = Life::lowest(self.generation).expect("its key has had a seat");
+        claimed.unwrap_or(self.admitted_life()).max(lowest)
     }
 
     pub(super) fn log_life(&mut self) -> LogIndex {
@@ -185,6 +186,9 @@ impl Safety {
         self.lives.own.word = word;
         let is_new = self.lives.own.state.keeper == Keeper::None;
         if is_copy || self.life_stage() == LifeStage::Lost || (is_new && self.is_upgraded()) {
+            self.break_descent();
+        }
+        if self.admitted_life().generation() != self.generation || self.is_retired() {
             self.break_descent();
         }
         if word == Word::Alone {
@@ -247,7 +251,8 @@ impl Safety {
         let is_later_life = shown.statement.incarnation > self.position().incarnation;
         let is_lost = self.life_stage() == LifeStage::Lost;
         let is_news = is_later_life || !(is_lost || self.may_have_signed(shown.statement));
-        if !is_news || shown.signer != self.me || shown.verify(&self.network).is_err() {
+        let is_ours = shown.signer == self.me && shown.statement.generation() == self.generation;
+        if !is_news || !is_ours || shown.verify(&self.network).is_err() {
             return Sign::None;
         }
         if is_later_life && !is_starting {
@@ -270,13 +275,13 @@ impl Safety {
         }
     }
 
-    fn drop_claim(&mut self) {
+    pub(super) fn drop_claim(&mut self) {
         self.lives.own.claim = None;
         self.lives.admission.forget_reports();
         self.forget_cast_ballots();
     }
 
-    /// Logs a claim to a life above all that it knows of its seat. It makes none if the key has no life left.
+    /// Logs a claim to a life above all that it knows of its seat. It makes none if the key has no life left, or no seat.
     pub fn claim_life(&mut self) {
         assert!(self.has_lineups() && self.life().is_none());
         let signed_in = self.position().incarnation.max(FIRST_LIFE);
@@ -290,7 +295,8 @@ impl Safety {
 
         let own = &mut self.lives.own;
         let number = highest.number() + own.draw(if jumps { JUMP } else { STEP });
-        let Some(life) = Life::new(highest.generation(), number) else {
+        let life = Life::new(highest.generation(), number);
+        let Some(life) = life.filter(|it| it.generation() == self.generation) else {
             return;
         };
 

@@ -27,7 +27,7 @@ impl ScriptedGateway {
     pub fn start(cluster: &mut Cluster) -> Self {
         let party = cluster.add_client();
         cluster.list(party);
-        let network = cluster.founding.network.clone();
+        let network = cluster.forget_rosters(party);
         Self {
             party,
             rules: Gateway::new(network.clone(), Settings::default(), party.into()),

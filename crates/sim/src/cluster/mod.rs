@@ -10,6 +10,7 @@ mod budget;
 mod faults;
 mod gateway;
 mod host;
+mod keys;
 mod reader;
 mod restoring;
 mod rosters;
@@ -22,14 +23,15 @@ use crate::{Founding, MemoryDisk, dice::Dice};
 pub use gateway::ScriptedGateway;
 use host::{Host, Task};
 use lantern_protocol::{
-    Millis, ValidatorId, Verified,
+    Generation, Millis, Network, ValidatorId, Verified,
     wire::{Phase, ReplyFrame, RequestFrame},
 };
-use lantern_validator_rules::{Caller, Event, Input, Record, TICK, Time, Validator};
+use lantern_validator_rules::{Caller, Event, Record, TICK, Time, Validator};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap, VecDeque},
     rc::Rc,
+    sync::Arc,
 };
 pub(crate) use watch::Observation;
 
@@ -109,6 +111,8 @@ struct PartyState {
     /// How far its clock is ahead.
     skew: i64,
     host: Option<Host>,
+    /// What a client has learnt of the network, unless it knows all that anyone does.
+    network: Option<Arc<Network>>,
 }
 
 enum Action {
@@ -116,7 +120,7 @@ enum Action {
     /// A compact request, and a question that the driver answers, by its id.
     Compact(Caller, Rc<[u8]>),
     Coverage(Caller, u64),
-    Reply(ValidatorId, Verified<ReplyFrame>),
+    Reply(ValidatorId, Verified<ReplyFrame>, Generation),
     Task(Task),
     /// A request reaches an anchor, even if its sender has died.
     AtAnchor(anchor::Request),
@@ -335,14 +339,23 @@ impl Cluster {
         ) {
             _ if party_state.life != life => {}
             (_, Action::AtAnchor(request)) => self.serve_at_anchor(request),
-            (None, Action::Reply(from, answer)) => self.inbox.push_back((party, from, answer)),
             (Some(until), action) if until > at => self.schedule(until, party, action),
+            (_, Action::Reply(_, answer, _)) if self.check_at(party, &*answer).is_err() => {}
+            (None, Action::Reply(from, answer, generation)) => {
+                // A gateway's driver passes on only what the keys of its committee say.
+                let network = self.party_state(party).network.as_ref();
+                if network.is_none_or(|it| it.committee().generation(from) == generation) {
+                    self.inbox.push_back((party, from, answer))
+                }
+            }
             (_, Action::Request(caller, ask)) => {
-                self.handle(party, Input::Request(caller, Rc::unwrap_or_clone(ask)))
+                self.take_request(party, caller, Rc::unwrap_or_clone(ask))
             }
             (_, Action::Compact(caller, frame)) => self.unpack(party, caller, &frame),
             (_, Action::Coverage(caller, id)) => self.tell_coverage(party, caller, id),
-            (_, Action::Reply(from, answer)) => self.receive(party, from, answer),
+            (_, Action::Reply(from, answer, generation)) => {
+                self.receive(party, from, answer, generation)
+            }
             (_, Action::Task(task)) => self.do_chore(party, task),
         }
         true

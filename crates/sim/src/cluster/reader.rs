@@ -4,7 +4,7 @@
 
 use super::{Action, Cluster, Party, host::Task};
 use lantern_protocol::{
-    Entry, EntryId, Network, ValidatorId, Verified,
+    Entry, EntryId, Generation, Network, ValidatorId, Verified,
     wire::{Reply, ReplyFrame},
 };
 use lantern_validator_rules::Input;
@@ -18,7 +18,7 @@ const PER_SIGNATURE: u64 = 25_000;
 #[derive(Default)]
 struct Lane {
     /// The answers that wait, and their lengths.
-    answers: VecDeque<(Verified<ReplyFrame>, usize)>,
+    answers: VecDeque<(Verified<ReplyFrame>, usize, Generation)>,
     served: u64,
 }
 
@@ -42,7 +42,7 @@ impl Reader {
             .flat_map(|(&peer, lane)| {
                 lane.answers
                     .iter()
-                    .map(move |(answer, _)| (peer, answer.id))
+                    .map(move |(answer, ..)| (peer, answer.id))
             })
             .collect()
     }
@@ -58,7 +58,7 @@ impl Reader {
         let waiting = (self.lanes.iter_mut()).filter(|(_, lane)| !lane.answers.is_empty());
         let (&peer, lane) = waiting.min_by_key(|(_, lane)| lane.served)?;
 
-        let (answer, bytes) = &lane.answers[0];
+        let (answer, bytes, _) = &lane.answers[0];
         let entries: &[Entry] = match &answer.reply {
             Reply::Entries(entries) | Reply::SharedEntries(entries) => entries,
             _ => &[],
@@ -89,16 +89,22 @@ impl Cluster {
         (self.host(validator).reader.as_ref()).map_or(0, |reader| reader.bytes)
     }
 
-    pub(super) fn receive(&mut self, to: Party, from: ValidatorId, answer: Verified<ReplyFrame>) {
+    pub(super) fn receive(
+        &mut self,
+        to: Party,
+        from: ValidatorId,
+        answer: Verified<ReplyFrame>,
+        generation: Generation,
+    ) {
         let Some(reader) = &mut self.host_mut(to).reader else {
-            return self.handle(to, Input::Reply(from, answer));
+            return self.handle(to, Input::Reply(from, answer, generation));
         };
         let bytes = borsh::object_length(&*answer).expect("counting cannot fail");
         reader.bytes += bytes;
 
         let lane = reader.lanes.entry(from).or_default();
         lane.served = lane.served.max(reader.served);
-        lane.answers.push_back((answer, bytes));
+        lane.answers.push_back((answer, bytes, generation));
         if reader.serving.is_none() {
             self.read_on(to);
         }
@@ -111,8 +117,8 @@ impl Cluster {
             return;
         };
         let done = reader.serving.take().and_then(|peer| {
-            let (answer, _) = reader.lanes.get_mut(&peer)?.answers.pop_front()?;
-            Some(Input::Reply(peer, answer))
+            let (answer, _, generation) = reader.lanes.get_mut(&peer)?.answers.pop_front()?;
+            Some(Input::Reply(peer, answer, generation))
         });
         if let Some(at) = reader.begin(&founding.network, now) {
             self.schedule(at, validator, Action::Task(Task::Read));

@@ -4,8 +4,8 @@
 
 use super::{Cluster, Party};
 use lantern_protocol::{
-    Ballot, BallotSignature, Descriptor, Digest, Protocol, ProvedRoster, Roster, Rosters, Signed,
-    Step, ValidatorId, Verify as _,
+    Ballot, BallotSignature, Descriptor, Digest, LineupId, Protocol, ProvedRoster, Roster, Rosters,
+    Signed, Step, ValidatorId, Verify as _,
     wire::{Reply, ReplyFrame, Request, RosterPage},
 };
 use lantern_validator_rules::{Connection, Input};
@@ -34,7 +34,7 @@ impl Cluster {
         let endpoint = format!("simulated:{port}");
         let moved = Descriptor::new(
             &founding.network,
-            &founding.keys[0],
+            &founding.key_in(founding.network.committee().number(), 0),
             rosters.id(),
             &endpoint,
         );
@@ -72,7 +72,7 @@ impl Cluster {
     }
 
     fn sign_ballot(&self, signer: ValidatorId, ballot: Ballot) -> Signed<Ballot> {
-        let key = &self.founding.keys[usize::from(signer)];
+        let key = &self.founding.key_in(ballot.lineup.committee, signer);
         Signed::new(&self.founding.network, signer, key, ballot)
     }
 
@@ -81,9 +81,10 @@ impl Cluster {
         let turn = self.time(to).wall / self.founding.network.parameters().checkpoint_turn_ms;
         for step in [Step::Back, Step::Commit, Step::Open] {
             let mut ballot = draft.ballot(turn, step);
-            if step != Step::Open {
-                ballot.lineup = self.lineup().id();
-            }
+            ballot.lineup = match step {
+                Step::Open => LineupId::of_committee(self.lineup().committee()),
+                _ => self.lineup().id(),
+            };
             let ballot = self.sign_ballot(liar, ballot);
             self.tell(liar, [to], Request::Ballot(ballot));
         }

@@ -6,7 +6,7 @@
 use super::{Cluster, Party};
 use lantern_protocol::{
     Account, Balance, Certificate, Entry, InclusionBuilder, LaneBalance, LaneProof, LaneQuery,
-    LaneWitness, Life, Lineup, Millis, Nonce, Query, Read, ReadProof, Receipt, SignedBatch,
+    LaneWitness, Lineup, Millis, Nonce, Query, Read, ReadProof, Receipt, SignedBatch,
     SignedTransfer, Slot, ValidatorId, Vote, Witness,
     wire::{Delivery, Reply, Request, RequestError, RequestFrame, VoteRefusal},
 };
@@ -29,7 +29,8 @@ impl Cluster {
 
     /// The lineup that names the highest life in which each seat now runs, or that any validator has as a floor.
     pub fn lineup(&self) -> Lineup {
-        let mut lives = Vec::from_iter(self.validators().map(|_| Life::ZERO));
+        let committee = self.founding.network.committee();
+        let mut lives = Vec::from_iter(self.validators().map(|it| committee.lowest_life(it)));
         for host in self.party_states.iter().filter_map(|it| it.host.as_ref()) {
             if let Some(safety) = host.machine.as_ref().map(|it| it.validator().safety()) {
                 for claim in safety.floors().0.iter().chain(safety.claim()) {
@@ -38,7 +39,7 @@ impl Cluster {
                 }
             }
         }
-        Lineup::new(0, lives)
+        Lineup::new(committee.number(), lives)
     }
 
     /// The same, as an attacker would make it for `voters`: it names the life of each process that the client reaches, however old.
@@ -223,7 +224,7 @@ impl Cluster {
             leaf: 0,
             leaves: 1,
             witnesses,
-            committee: 0,
+            committee: self.founding.network.committee().number(),
         };
         Some((query, proof))
     }
@@ -257,7 +258,7 @@ impl Cluster {
             leaf: 0,
             leaves: 1,
             witnesses,
-            committee: 0,
+            committee: self.founding.network.committee().number(),
         };
         proof.verify(&self.founding.network, &query).ok()
     }

@@ -6,7 +6,7 @@ use lantern_protocol::{
     Verify,
     wire::{Reply, ReplyFrame, Request},
 };
-use lantern_validator_rules::{Caller, Connection, Input};
+use lantern_validator_rules::{Caller, Connection};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -48,7 +48,7 @@ impl Cluster {
                 if matches!(ask.request, Request::Vote(_)) {
                     self.reach("expanded_a_batch");
                 }
-                self.handle(validator, Input::Request(caller, ask));
+                self.take_request(validator, caller, ask);
             }
             Ok(Err(_)) => self.reach("invalid_message"),
             Err(why) => {

@@ -6,7 +6,7 @@ use lantern_protocol::{
     Millis, Step, ValidatorId, Verified, Verify, decode, encode,
     wire::{MAX_FRAME, Reply, ReplyFrame, Request, RequestFrame},
 };
-use lantern_validator_rules::{Caller, Connection, Record, Source};
+use lantern_validator_rules::{Caller, Connection, Input, Record, Source};
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hasher},
@@ -29,6 +29,8 @@ pub(super) struct Wires {
     pub cuts: BTreeSet<(Party, Party)>,
     /// Who reaches a validator's twin when it dials the validator.
     pub diverted: BTreeMap<(Party, ValidatorId), Party>,
+    /// Who dials a seat without checking its key.
+    pub kept: BTreeSet<(Party, ValidatorId)>,
     /// The clients that validators know as listed gateways.
     listed: BTreeSet<Party>,
     /// When the last message arrives, by sender and then by receiver. Only stragglers are out of order.
@@ -118,15 +120,30 @@ impl Cluster {
             None => Source::Stranger(from.into()),
         };
         let caller = Caller {
+            generation: party_state.host.as_ref().map_or(0, |host| host.generation),
             connection,
             source,
             version: lantern_protocol::wire::VERSIONS.reads,
         };
         for validator in to {
-            let to = self.reached(from, validator);
+            let Some(to) = self.callee(from, validator) else {
+                continue;
+            };
             for at in self.arrivals(from, to).into_iter().flatten() {
                 self.schedule(at, to, action(caller));
             }
+        }
+    }
+
+    /// Hands a request to a validator, unless it lacks the roster that would let it verify that.
+    pub(super) fn take_request(&mut self, to: Party, caller: Caller, ask: Verified<RequestFrame>) {
+        match self.check_at(to, &*ask) {
+            Ok(()) => self.handle(to, Input::Request(caller, ask)),
+            Err(invalid) if self.is_running(to) => {
+                let (id, reply) = (ask.id, Reply::Rejected(invalid.into()));
+                self.answer(to, caller.connection, &ReplyFrame { id, reply });
+            }
+            Err(_) => {}
         }
     }
 
@@ -145,7 +162,7 @@ impl Cluster {
         }
 
         let to = connection as Party;
-        let id = self.host(from).id;
+        let (id, generation) = (self.host(from).id, self.host(from).generation);
         if Connection::from(self.party_state(to).life) != connection >> Party::BITS {
             return;
         }
@@ -157,9 +174,9 @@ impl Cluster {
             return;
         };
         if let Some(at) = again {
-            self.schedule(at, to, Action::Reply(id, answer.clone()));
+            self.schedule(at, to, Action::Reply(id, answer.clone(), generation));
         }
-        self.schedule(at, to, Action::Reply(id, answer));
+        self.schedule(at, to, Action::Reply(id, answer, generation));
     }
 
     /// Breaks every connection of `party`.
@@ -172,6 +189,7 @@ impl Cluster {
     where
         T: BorshSerialize + BorshDeserialize + Verify,
     {
+        let network = self.network_for(from).clone();
         let Wires { frame, trace, .. } = &mut self.wires;
         frame.clear();
         message
@@ -181,8 +199,7 @@ impl Cluster {
         trace.write_u64(self.now);
         trace.write(frame);
 
-        let verified =
-            decode::<T>(frame).and_then(|message| message.verified(&self.founding.network));
+        let verified = decode::<T>(frame).and_then(|message| message.verified(&network));
         if let Err(invalid) = &verified {
             assert!(
                 !self.is_watched(from),

@@ -44,7 +44,7 @@ impl LiesAboutLives {
                 }))
             }
             Request::LifeReport(..) => Reply::LifeReport(Box::new(LifeReport {
-                life: Life::new(0, (1 << 56) - 1).expect("it is the highest life"),
+                life: Life::new(mouth.generation(), (1 << 56) - 1).expect("it is the highest life"),
                 stage: LifeStage::Voting,
                 floors: Claims::default(),
                 turn: 0,
@@ -87,5 +87,5 @@ impl LiesAboutLives {
 /// A claim that is above most of its earlier ones.
 fn claim(mouth: &mut Mouth) -> Signed<Life> {
     let number = 1 + mouth.now.steady + mouth.dice.within(0..=CLAIM_EVERY);
-    mouth.sign(Life::new(0, number).expect("no run is so long"))
+    mouth.sign(Life::new(mouth.generation(), number).expect("no run is so long"))
 }

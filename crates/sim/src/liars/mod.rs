@@ -215,6 +215,17 @@ impl Mouth {
         )
     }
 
+    fn committee(&self) -> u16 {
+        self.identity.network.committee().number()
+    }
+
+    /// That of its key.
+    fn generation(&self) -> lantern_protocol::Generation {
+        let Identity { network, key, .. } = &self.identity;
+        let held = network.committee().holder_of(&key.address());
+        held.map_or(0, |(_, generation)| generation)
+    }
+
     /// A number near `truth`, or at an extreme.
     fn distort(&mut self, truth: u64) -> u64 {
         let near = self.dice.within(1..=20);

@@ -84,7 +84,7 @@ fn misplace(mouth: &mut Mouth, to: To, query: &CreditsQuery) {
         numbering: Nonce::default(),
         read: query.roots.last().map(|&root| ReadPlace { root, place: 1 }),
         places: places.collect(),
-        committee: 0,
+        committee: mouth.committee(),
     };
     mouth.reply(to, Reply::Credits(mouth.sign(credits)));
 }
@@ -137,7 +137,7 @@ fn misread(mouth: &mut Mouth, to: To, read: &Read) {
     let read_result = mouth.sign(ReadResult {
         leaves: counters.len() as u16,
         root: read.tree(&counters).root(),
-        committee: 0,
+        committee: mouth.committee(),
     });
     mouth.reply(to, Reply::ReadResult(counters, read_result));
 }

@@ -1,6 +1,6 @@
 //! After the storm: what is promised, and when the run is over.
 
-use super::{Gateways, Plot, Readers, Scene, TIMEOUT, Wallets, plan::Role};
+use super::{Gateways, Plot, Readers, Scene, TIMEOUT, Wallets, plan::Role, successors};
 use crate::Party;
 use lantern_checker::Event;
 use lantern_protocol::{Millis, wire::LifeStage};
@@ -73,6 +73,9 @@ impl Calm {
 
         // Liars may draw several turns in a row, so a checkpoint gets longer.
         let timeout = if matches!(self.stage, Stage::Checkpoint(_)) {
+            3 * TIMEOUT
+        } else if scene.changes_keys && self.stage == Stage::Truce {
+            // Recoveries, a roster and its new keys' admissions come one after another.
             3 * TIMEOUT
         } else {
             TIMEOUT
@@ -157,6 +160,7 @@ impl Calm {
                 Some("P10 Amnesia: taking hold of an anchor")
             }
             Stage::Anchoring => (scene.now() < self.since + LAST_SWAP).then_some("a swap"),
+            Stage::Truce if successors::are_awaited(scene) => Some("Keys: changing one"),
             Stage::Truce => {
                 (recovering(scene) + doubting(scene).len() > 0).then_some("P10 Amnesia: a recovery")
             }
@@ -226,7 +230,8 @@ impl Calm {
 
 fn needs_truce(scene: &Scene) -> bool {
     let away = recovering(scene) + usize::from(!doubting(scene).is_empty());
-    away > 0 && away + scene.plan.faulty.len() > scene.cluster.founding.network.faults()
+    let faults = scene.cluster.founding.network.faults();
+    (away > 0 && away + scene.plan.faulty.len() > faults) || successors::are_awaited(scene)
 }
 
 /// Operators vouch for the doubters' disks, but only if too few peers can answer those.

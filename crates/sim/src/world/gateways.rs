@@ -3,7 +3,9 @@
 use super::Scene;
 use crate::{Party, dice::Dice};
 use lantern_compact::Packer;
-use lantern_gateway_rules::{Call, Effect, Gateway, Input, Response, Settings, Ticket};
+use lantern_gateway_rules::{
+    Call, Effect, Gateway, Input, Response, RosterFollower, Settings, Ticket,
+};
 use lantern_protocol::{
     Batch, Certificate, Millis, SignedTransfer, ValidatorId, Verified,
     api::Code,
@@ -27,6 +29,8 @@ enum Cheat {
 struct Process {
     party: Party,
     gateway: Gateway,
+    /// Only where keys change.
+    follower: Option<RosterFollower>,
     packer: Packer,
     cheat: Option<Cheat>,
     due: Millis,
@@ -153,7 +157,11 @@ impl Gateways {
     ) {
         if let Some(process) = self.0.iter_mut().find(|process| process.party == party) {
             process.due = scene.now();
-            if process.packer.hear(scene.now(), from, &answer) {
+            if let Some(follower) = &mut process.follower
+                && follower.hear(from, &answer.reply)
+            {
+                process.gateway.follow(follower.rosters());
+            } else if process.packer.hear(scene.now(), from, &answer) {
                 process.handle(scene, Input::Reply(from, answer));
             }
         }
@@ -184,6 +192,10 @@ impl Gateways {
                     effect => told.push(effect),
                 }
             }
+            let is_up = |seat| process.links[usize::from(seat)];
+            if let Some((to, ask)) = process.follower.as_mut().and_then(|it| it.ask(now, is_up)) {
+                scene.cluster.send(process.party, to, &ask);
+            }
             process.packer.tick(now);
             while let Some((to, ask)) = process.packer.poll() {
                 scene.cluster.send(process.party, to, &ask);
@@ -195,8 +207,10 @@ impl Gateways {
 
 impl Process {
     fn start(party: Party, cheat: Option<Cheat>, scene: &mut Scene) -> Self {
+        let network = scene.cluster.forget_rosters(party);
+        let follower = (scene.changes_keys).then(|| RosterFollower::new(&network, scene.now()));
         let gateway = Gateway::new(
-            scene.cluster.founding.network.clone(),
+            network,
             Settings {
                 feed_sources: 1,
                 ..Settings::default()
@@ -213,6 +227,7 @@ impl Process {
         Self {
             party,
             gateway,
+            follower,
             packer,
             cheat,
             due: scene.now(),

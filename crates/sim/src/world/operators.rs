@@ -55,7 +55,8 @@ fn note_who_waits(scene: &mut Scene, running: &[ValidatorId]) {
 }
 
 fn rival(scene: &Scene, validator: ValidatorId, side: usize) -> Roster {
-    let mut draft = scene.cluster.draft(validator, RIVALS[side]);
+    let moves = || scene.cluster.draft(validator, RIVALS[side]);
+    let mut draft = super::successors::draft(scene, validator, side).unwrap_or_else(moves);
     if scene.upgrades {
         draft.protocol = Protocol::LINEUPS;
     }

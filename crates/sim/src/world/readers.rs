@@ -117,7 +117,6 @@ impl Readers {
         ticket: Ticket,
         result: Result<Response, Failure>,
     ) {
-        let network = scene.cluster.founding.network.clone();
         if let Ok(Response::Receipt(receipt)) = &result
             && scene
                 .cluster
@@ -137,8 +136,9 @@ impl Readers {
         };
 
         let proved = match result {
+            // The reader knows no later committee than its gateway shows it. Its read must be fresh all the same.
             Ok(Response::Read(proof)) => proof
-                .verify(&network, &query)
+                .verify(&scene.cluster.founding.knowing(proof.committee), &query)
                 .ok()
                 .map(|balance| (proof, balance)),
             _ => None,

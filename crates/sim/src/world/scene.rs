@@ -20,7 +20,11 @@ pub struct Scene {
     pub lists_gateways: bool,
     /// If operators draft rosters: the number of the one that must open in the calm.
     pub roster_goal: Option<u16>,
+    /// Whether their drafts give seats new keys.
+    pub changes_keys: bool,
     checker: Checker,
+    /// How many committees the checker has been told of.
+    committees: usize,
     /// The transfers that must settle, each with its recipient.
     pub owed: BTreeMap<Slot, Address>,
     /// Receipts that attackers have shown to the wallets that they pay, which may spend the money.
@@ -100,7 +104,9 @@ impl Scene {
             roster_goal: (options.rosters || options.upgrade).then_some(1),
             upgrades: options.upgrade,
             kept_apart: 0,
+            changes_keys: options.keys,
             checker,
+            committees: 1,
             owed,
             shown,
             pocketed,
@@ -132,6 +138,11 @@ impl Scene {
 
     pub fn record_sightings(&mut self) {
         let at = self.now() * 1_000;
+        for committee in (self.cluster.founding.network.committees()).skip(self.committees) {
+            let keys = committee.members().iter().map(|member| member.key.0);
+            (self.checker).record(at, &Event::Committee(committee.number(), keys.collect()));
+            self.committees += 1;
+        }
         for observation in self.cluster.watch.observations.drain(..) {
             let event = match observation {
                 Observation::Batch(batch) => Event::Batch(encode(&batch)),

@@ -155,10 +155,10 @@ fn no_state_is_signed_under_a_lineup_that_a_floor_has_passed() {
 }
 
 /// A validator whose replies are edited.
-struct Editor<F>(Box<dyn Machine>, F);
+pub(super) struct Editor<F>(Box<dyn Machine>, F);
 
 impl<F: FnMut(&mut Reply) + Send + 'static> Editor<F> {
-    fn wrap(inner: Box<dyn Machine>, edit: F) -> Box<dyn Machine> {
+    pub(super) fn wrap(inner: Box<dyn Machine>, edit: F) -> Box<dyn Machine> {
         Box::new(Self(inner, edit))
     }
 }

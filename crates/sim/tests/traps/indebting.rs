@@ -108,7 +108,11 @@ fn votes_come_one_by_one(after: Millis) {
             refusals: vec![VoteRefusal::Unopened; usize::from(LIARS) - 1],
         };
         let payload = encode(&RelayPayload::Reply(ReplyFrame { id: 0, reply }));
-        let message = RelayedMessage { to: 0, payload };
+        let message = RelayedMessage {
+            generation: 0,
+            to: 0,
+            payload,
+        };
         let relayed = Signed::new(&founding.network, liar, key, message);
         cluster.tell(cluster.client(), [0], Request::Relayed(relayed));
         cluster.run(50);

@@ -36,7 +36,7 @@ pub fn overhear(cluster: &mut Cluster) -> Heard {
 impl Heard {
     pub fn reply_to(&self, id: u64) -> Option<Reply> {
         self.0.lock().unwrap().iter().find_map(|input| match input {
-            Input::Reply(_, frame) if frame.id == id => Some(frame.reply.clone()),
+            Input::Reply(_, frame, _) if frame.id == id => Some(frame.reply.clone()),
             _ => None,
         })
     }

@@ -66,6 +66,7 @@ fn false_offers_do_not_push_out_a_listed_gateways() {
 /// Hands validator 0 a relayed message in which `author` asks for `request`.
 fn relay(cluster: &mut Cluster, author: ValidatorId, request: Request) -> u64 {
     let relayed = RelayedMessage {
+        generation: 0,
         to: 0,
         payload: encode(&RelayPayload::Request(RequestFrame { id: 1, request })),
     };

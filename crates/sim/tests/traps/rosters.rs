@@ -291,7 +291,16 @@ fn once_a_roster_brings_in_lanes_a_validator_that_knows_nothing_of_them_follows_
         };
         let payload = encode(&wrap(RequestFrame { id: 1, request }));
         let (network, key) = (&cluster.founding.network, &cluster.founding.keys[3]);
-        let relayed = Signed::new(network, LIAR, key, RelayedMessage { to: 0, payload });
+        let relayed = Signed::new(
+            network,
+            LIAR,
+            key,
+            RelayedMessage {
+                generation: 0,
+                to: 0,
+                payload,
+            },
+        );
         cluster.ask(0, Request::Relayed(relayed)).is_some()
     };
     assert!(is_answered(&mut cluster, RelayPayload::Request));

@@ -196,7 +196,7 @@ struct LateReport {
 impl Machine for LateReport {
     fn handle(&mut self, now: Time, input: Input) {
         let recovers = |it: &Self| it.validator().safety().phase() == Phase::Recovering;
-        if let Input::Reply(3, frame) = &input
+        if let Input::Reply(3, frame, _) = &input
             && matches!(frame.reply, Reply::Report(_) | Reply::RosterReport(..))
             && !recovers(self)
         {

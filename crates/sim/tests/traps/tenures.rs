@@ -565,7 +565,7 @@ struct Unwarned(Box<dyn Machine>);
 
 impl Machine for Unwarned {
     fn handle(&mut self, now: Time, input: Input) {
-        if !matches!(&input, Input::Reply(_, it) if matches!(it.reply, Reply::Tenures(_))) {
+        if !matches!(&input, Input::Reply(_, it, _) if matches!(it.reply, Reply::Tenures(_))) {
             self.0.handle(now, input);
         }
     }

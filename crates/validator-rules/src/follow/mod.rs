@@ -102,6 +102,11 @@ impl Follower {
         self.peer_mut(peer).forget_unsigned();
     }
 
+    /// `peer`'s seat has a new key. The old one may have claimed any place in that one's feed.
+    pub fn forget_feed(&mut self, peer: ValidatorId) {
+        *self.peer_mut(peer) = Peer::default();
+    }
+
     /// We hold all that came before this in `peer`'s feed.
     pub fn cursor(&self, peer: ValidatorId) -> Position {
         self.peer(peer).cursor()

@@ -72,6 +72,12 @@ impl Joining {
         self.peers.values_mut().for_each(Peer::survey_afresh);
     }
 
+    /// The committee has changed, so it begins again with every peer.
+    pub fn forget_peers(&mut self) {
+        self.peers.clear();
+        self.round = None;
+    }
+
     /// `peer` follows our feed from `cursor`. If that is beyond its end, the peer may hold a position that shows our disk to be old.
     pub fn on_followed(&mut self, replica: &Replica, peer: ValidatorId, cursor: Position) {
         if cursor > replica.safety().synced_position() {

@@ -43,10 +43,13 @@ pub(crate) fn show_claims(
     };
     let is_above = |claim: &&Signed<Life>| claim.statement > lineup.life(claim.signer);
     let claims = replica.network().validators().filter_map(highest);
-    let claims = Vec::from_iter(claims.filter(is_above).cloned());
-    let wants_own = lineup.life(me) > highest(me).map_or(Life::ZERO, |it| it.statement);
+    // A maker that lacks our committee could not verify its claims.
+    let is_behind = lineup.committee() < safety.committee().number();
+    let claims = Vec::from_iter(claims.filter(is_above).filter(|_| !is_behind).cloned());
+    let lowest = safety.committee().lowest_life(me);
+    let wants_own = lineup.life(me) > highest(me).map_or(lowest, |it| it.statement);
 
-    if (wants_own || !claims.is_empty())
+    if (is_behind || wants_own || !claims.is_empty())
         && net
             .charge_for_answer(replica, to.source, claims.len())
             .is_ok()
@@ -70,7 +73,17 @@ pub(crate) struct Showing {
 }
 
 impl Showing {
-    pub fn on_claims(&mut self, replica: &mut Replica, peer: ValidatorId, shown: &ShownClaims) {
+    pub fn on_claims(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        peer: ValidatorId,
+        shown: &ShownClaims,
+    ) {
+        let rosters = replica.safety().rosters();
+        if shown.roster > rosters.number() {
+            net.ask_at_once(replica, peer, 0, Request::Rosters(rosters.rank()));
+        }
         replica.learn_claims(&shown.claims);
         self.unaware.extend(shown.wants_own.then_some(peer));
     }

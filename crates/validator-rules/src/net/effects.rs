@@ -177,9 +177,10 @@ pub(super) fn must_know_of_lanes(replica: &Replica, request: &Request) -> bool {
 
 /// Asks a relay to pass `payload` on `to` a peer.
 fn relayed(replica: &Replica, to: ValidatorId, payload: Vec<u8>) -> Reply {
-    Reply::Relayed(
-        replica
-            .safety()
-            .sign_relayed(RelayedMessage { to, payload }),
-    )
+    let (safety, generation) = (replica.safety(), replica.safety().generation());
+    Reply::Relayed(safety.sign_relayed(RelayedMessage {
+        to,
+        generation,
+        payload,
+    }))
 }

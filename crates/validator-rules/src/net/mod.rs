@@ -352,7 +352,8 @@ impl Net {
         relayed: Signed<RelayedMessage>,
     ) -> Option<Relayed> {
         let author = relayed.signer;
-        if relayed.statement.to != replica.me() || author == replica.me() {
+        let is_seated = (replica.safety()).holds_seat(author, relayed.statement.generation);
+        if relayed.statement.to != replica.me() || author == replica.me() || !is_seated {
             return None;
         }
 

@@ -74,7 +74,7 @@ impl Answers {
             numbering: self.numbering,
             read: read.filter(|read| read.place >= forgotten),
             places: places.collect(),
-            committee: 0,
+            committee: replica.safety().committee().number(),
         });
         net.reply_pending(replica, to, page.map(Reply::Credits));
         Ok(())

@@ -66,6 +66,11 @@ impl Direct {
         }
     }
 
+    pub fn forget_incoming(&mut self) {
+        self.incoming.clear();
+        self.latest.clear();
+    }
+
     pub fn take_incoming(&mut self, read: ReadKey) -> Vec<(ValidatorId, ReadBarrier)> {
         self.incoming.remove(&read).unwrap_or_default()
     }

@@ -139,6 +139,12 @@ impl Reads {
         self.answers.on_query(replica, net, to, query)
     }
 
+    /// The committee has changed. Its reads can no longer be answered, and their readers begin again.
+    pub fn forget_readings(&mut self) {
+        self.readings.clear();
+        self.direct.forget_incoming();
+    }
+
     /// Whether the read with this `id` is under way for that caller.
     pub fn has(&self, to: Return, id: Digest) -> bool {
         (self.readings.iter()).any(|reading| reading.to == to && reading.id == id)
@@ -272,7 +278,12 @@ impl Reads {
 
         for reading in &mut self.readings {
             if reading.id == id && reading.to.connection == from.connection {
-                for (signer, part) in &parts {
+                // A retired key can still sign a barrier, but only for a feed of its own generation.
+                let is_seated = |(signer, part): &&(_, PartBarrier)| {
+                    let named = reading.read.lineup.life(*signer);
+                    part.barrier.position.generation() == named.generation()
+                };
+                for (signer, part) in parts.iter().filter(is_seated) {
                     reading.barriers.add(*signer, part.clone());
                 }
             }

@@ -28,8 +28,9 @@ impl Replica {
         }
     }
 
-    /// Our own lineups must pass our own floors, and name our own life.
-    pub(super) fn name_own_claims(&mut self) {
+    /// Our own lineups must be of our committee, pass our own floors, and name our own life.
+    pub fn name_own_claims(&mut self) {
+        self.maker.follow(self.safety.committee());
         self.maker.learn(&self.safety.floors());
         self.maker
             .learn(&Claims(Vec::from_iter(self.safety.claim().cloned())));

@@ -139,7 +139,7 @@ impl Replica {
             certified_sets: CertifiedSets::new(parts.hasher.clone(), parts.scale),
             overdue: Overdue::new(parts.hasher.clone()),
             observations: conduct::Observations::new(parts.hasher.clone(), parts.network.size()),
-            maker: LineupMaker::new(&parts.network),
+            maker: LineupMaker::new(parts.safety.committee()),
             network: parts.network,
             me: parts.me,
             hasher: parts.hasher,

@@ -198,6 +198,7 @@ impl Liar {
                 request,
             }));
             let relayed = RelayedMessage {
+                generation: 0,
                 to: self.victims[number % self.victims.len()],
                 payload,
             };

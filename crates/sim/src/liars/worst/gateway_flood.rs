@@ -75,6 +75,7 @@ impl GatewayFlood {
         }));
         for &victim in victims {
             let relayed = mouth.sign(RelayedMessage {
+                generation: mouth.generation(),
                 to: victim,
                 payload: payload.clone(),
             });

@@ -1,0 +1,57 @@
+//! Telling a program that knows nothing of rosters that validators' keys have changed, before it has sent a transfer.
+//!
+//! It would find every new proof false, and might take a payment for failed. So from the first change on, a request for a proof
+//! must say that its sender follows rosters, by `?committee=` and the newest that it knows.
+
+use super::extract::Fault;
+use crate::{Engine, problem::problem};
+use axum::{
+    extract::{MatchedPath, Request, State},
+    middleware::Next,
+    response::{IntoResponse as _, Response},
+};
+use lantern_protocol::api::{Code, Problem};
+
+/// The routes that give nothing that a committee has signed, or that are needed to learn of one.
+const UNPROVED: [&str; 10] = [
+    "/v1/rosters",
+    "/v1/receipts",
+    "/v1/receipts/check",
+    "/v1/network",
+    "/v1/status",
+    "/v1/pulse",
+    "/v1/accounts/{address}",
+    "/v1/accounts/{address}/lanes",
+    "/health",
+    "/ready",
+];
+
+pub async fn check(
+    State(engine): State<Engine>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let committee = engine.network().committee().number();
+    let mut pairs = request.uri().query().unwrap_or_default().split('&');
+    if committee == 0
+        || UNPROVED.contains(&route.as_str())
+        || pairs.any(|pair| pair.starts_with("committee="))
+    {
+        return next.run(request).await;
+    }
+
+    let detail =
+        "validators' keys have changed; upgrade this program, so that it follows the rosters";
+    let outdated = Problem {
+        status: 426,
+        title: "The committee has changed".into(),
+        next: format!(
+            "Verify /v1/rosters, and send the same again with ?committee={committee}. Never sign another transfer for this sequence."
+        ),
+        retry: false,
+        retry_after_ms: None,
+        ..problem(Code::Unavailable, detail)
+    };
+    Fault::from(outdated).into_response()
+}

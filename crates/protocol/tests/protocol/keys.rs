@@ -1,0 +1,190 @@
+//! Rosters that give seats new keys.
+
+use crate::{fixture::*, reads::query};
+use lantern_protocol::*;
+
+const NEWCOMERS: [u8; 2] = [0x51, 0x52];
+
+/// The secret of a founder's key, or a newcomer's.
+pub fn secret(key: &Address) -> SecretKey {
+    let mut all = (1..=4).chain(NEWCOMERS).map(crate::fixture::key);
+    all.find(|it| it.address() == *key).unwrap()
+}
+
+fn next(rosters: &Rosters, descriptors: Vec<Descriptor>) -> Roster {
+    Roster {
+        number: rosters.number() + 1,
+        previous: rosters.id(),
+        protocol: Protocol::LINEUPS,
+        descriptors,
+    }
+}
+
+fn taking(rosters: &Rosters, seat: ValidatorId, seed: u8) -> Descriptor {
+    let (network, key) = (network(), key(seed));
+    Descriptor::taking(seat, "new", &network, &key, rosters.id(), "example.org:1").unwrap()
+}
+
+fn opened_by(committee: &Committee, roster: Roster) -> ProvedRoster {
+    let ballot = Ballot {
+        lineup: LineupId::of_committee(committee.number()),
+        ..roster.ballot(7, Step::Open)
+    };
+    let sign = |signer| BallotSignature {
+        signer,
+        signature: Signed::new(
+            &network(),
+            signer,
+            &secret(committee.key(signer).unwrap()),
+            ballot,
+        )
+        .signature,
+    };
+    ProvedRoster {
+        roster,
+        turn: ballot.turn,
+        step: ballot.step,
+        signatures: [0, 1, 2].map(sign).into(),
+        lineup: ballot.lineup,
+    }
+}
+
+/// Roster 1 opens version 2. Roster 2 gives seat 1 a new key, and roster 3 seat 2.
+pub fn chain() -> Vec<ProvedRoster> {
+    let mut rosters = Rosters::new(&network());
+    for change in [None, Some((1, NEWCOMERS[0])), Some((2, NEWCOMERS[1]))] {
+        let descriptors = Vec::from_iter(change.map(|(seat, seed)| taking(&rosters, seat, seed)));
+        assert!(rosters.learn(opened_by(rosters.committee(), next(&rosters, descriptors))));
+    }
+    rosters.open().to_vec()
+}
+
+/// The network, for one that knows so many of those.
+pub fn knowing(count: usize) -> Network {
+    let network = network();
+    network.learn(chain()[..count].to_vec()).unwrap();
+    network
+}
+
+/// None of these is roster 4.
+pub fn bad_rosters() -> Vec<(&'static str, ProvedRoster)> {
+    let network = knowing(3);
+    let (rosters, founders) = (network.rosters(), network.committee_numbered(0).unwrap());
+    let with = |descriptors| opened_by(rosters.committee(), next(&rosters, descriptors));
+    let by_founders = opened_by(founders, next(&rosters, Vec::new()));
+    let relabelled = spoilt(&by_founders, |it| it.lineup.committee = 3);
+    let two = vec![taking(&rosters, 0, ALICE), taking(&rosters, 3, BOB)];
+    vec![
+        ("chosen by a former committee", by_founders),
+        ("the same, in the present one's name", relabelled),
+        ("another seat's key", with(vec![taking(&rosters, 0, 4)])),
+        ("a retired key", with(vec![taking(&rosters, 1, 2)])),
+        ("more than f keys", with(two)),
+    ]
+}
+
+fn lineup_of(committee: &Committee) -> Lineup {
+    Lineup::new(
+        committee.number(),
+        (0..4).map(|it| committee.lowest_life(it)),
+    )
+}
+
+/// A receipt that names the committee with the number `named`, and is signed by the keys of the one with that of `signers`.
+pub fn receipt(named: u16, signers: u16) -> Receipt {
+    let network = knowing(3);
+    let [named, signers] = [named, signers].map(|it| network.committee_numbered(it).unwrap());
+    let signed = vec![transfer(ALICE, 0, 5).sign(&network, &key(ALICE))];
+    let batch = SignedBatch::under(lineup_of(named), ISSUED, signed)
+        .unwrap()
+        .batch;
+    let header = batch.header();
+    let vote = |id| {
+        Vote::new(
+            &network,
+            id,
+            &secret(signers.key(id).unwrap()),
+            &header,
+            Vec::new(),
+        )
+    };
+    Receipt {
+        inclusion: InclusionBuilder::new(&batch).inclusion(0),
+        certificate: Certificate {
+            header,
+            votes: [0, 1, 2].map(vote).into(),
+        },
+    }
+}
+
+/// An answer to the usual query, by the committee with this `number`.
+pub fn read(number: u16) -> ReadProof {
+    let network = knowing(3);
+    let committee = network.committee_numbered(number).unwrap();
+    let read = Read {
+        queries: vec![query()],
+        lineup: lineup_of(committee),
+    };
+    let counters = crate::reads::counters(1, 9, 2);
+    let result = read.result(read.tree(&[counters]).root());
+    let witness = |signer| Witness {
+        signer,
+        counters,
+        path: Vec::new(),
+        signature: Signed::new(
+            &network,
+            signer,
+            &secret(committee.key(signer).unwrap()),
+            result,
+        )
+        .signature,
+    };
+    ReadProof {
+        leaf: 0,
+        leaves: 1,
+        committee: number,
+        witnesses: [0, 1, 2].map(witness).into(),
+    }
+}
+
+#[test]
+fn a_client_follows_the_keys_from_the_genesis_alone() {
+    let json = serde_json::to_string(&chain()).unwrap();
+    let network = network();
+    network.learn(serde_json::from_str(&json).unwrap()).unwrap();
+    let numbers = Vec::from_iter(network.committees().map(|it| it.number()));
+    assert_eq!(numbers, [0, 2, 3]);
+    assert_eq!(network.committee().holder_of(&address(2)), Some((1, 0)));
+    assert_eq!(network.committee().key(1), Some(&address(NEWCOMERS[0])));
+    assert_eq!(network.at_genesis().committee().number(), 0);
+}
+
+#[test]
+fn only_the_committee_in_office_chooses_a_roster_and_only_unused_keys() {
+    for (name, proved) in bad_rosters() {
+        let network = knowing(3);
+        assert!(network.learn(vec![proved]).is_err(), "{name}");
+        assert_eq!(network.rosters().number(), 3, "{name}");
+    }
+    let rosters = Rosters::new(&network());
+    let early = next(&rosters, vec![taking(&rosters, 1, ALICE)]);
+    assert_eq!(rosters.committee_after(&early), Err(Misfit::NoLineups));
+}
+
+#[test]
+fn a_receipt_verifies_for_ever_and_only_by_the_keys_that_it_names() {
+    for number in [0, 2, 3] {
+        assert_eq!(receipt(number, number).verify(&knowing(3)), Ok(()));
+    }
+    assert_eq!(receipt(3, 3).verify(&knowing(2)), Err(Invalid::Committee));
+    assert_eq!(receipt(3, 2).verify(&knowing(3)), Err(Invalid::Signature));
+    assert_eq!(receipt(2, 3).verify(&knowing(3)), Err(Invalid::Signature));
+}
+
+#[test]
+fn a_read_counts_only_from_the_newest_committee() {
+    let verdict = |number, known| read(number).verify(&knowing(known), &query()).map(drop);
+    assert_eq!((verdict(2, 2), verdict(3, 3)), (Ok(()), Ok(())));
+    assert_eq!(verdict(3, 2), Err(Invalid::Committee));
+    assert_eq!(verdict(2, 3), Err(Invalid::Replaced));
+}
