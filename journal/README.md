@@ -38,6 +38,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [A seeded mix of all three wallets](decisions/a-seeded-mix-of-wallets.md) | One test holds three SDKs on two devices to the final ledger. | Holds |
 | [Lineups](decisions/lineups.md) | One rule for lost disks, twins and new keys: a quorum counts only among the lives that its batch names. | Being built |
 | [Building lineups](decisions/building-lineups.md) | Which of its rules are in the code, where they depart from it, and what liars who claim cost. | Being built |
+| [New keys](decisions/keys.md) | A roster gives up to `f` seats new keys, which join as new lives. | Being built |
 | [Lineups: the readings](decisions/lineups-readings.md) | Thirty flaws that two fresh readers found in that design. | A record |
 | [Lineups: the model](decisions/lineups-model.md) | How far that design is checked, and what is only argued. | Holds |
 | [Founding again](decisions/founding-again.md) | After more than `f` lost disks, a new network begins from all that can be proved. No loss is accepted. | Holds |

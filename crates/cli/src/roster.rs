@@ -1,8 +1,9 @@
-//! `lantern roster`: how operators switch on a new version of the rules together, and move their validators.
+//! `lantern roster`: how operators switch on a new version of the rules together, move their validators, and replace keys.
 
+mod describe;
 mod fetch;
 mod status;
-mod survey;
+pub mod survey;
 
 use crate::{
     options::{FolderOptions, read_json, write_json},
@@ -10,8 +11,8 @@ use crate::{
     validator,
 };
 use anyhow::{Context as _, Result, bail, ensure};
-use lantern_net::{KeyFile, NetworkFolder};
-use lantern_protocol::{Descriptor, Network, Protocol, Roster, Rosters, Verify as _};
+use lantern_net::NetworkFolder;
+use lantern_protocol::{Descriptor, Member, Network, Protocol, Roster, Rosters, Verify as _};
 use serde_json::json;
 use std::{
     fmt::Write as _,
@@ -24,17 +25,8 @@ const MAX_FILE: u64 = 1 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
-    /// Sign your validator's new address, for the next draft
-    Describe {
-        #[command(flatten)]
-        validator: validator::Args,
-        /// Where others will reach it
-        #[arg(long, value_name = "HOST:PORT")]
-        endpoint: String,
-        /// The file to write
-        #[arg(long, default_value = "seat.json", value_name = "FILE")]
-        out: PathBuf,
-    },
+    /// Sign your validator's new address, or a new key's claim to a seat, for the next draft
+    Describe(describe::Args),
     /// Write a draft of the next roster, and print its id
     Draft(DraftArgs),
     /// Have your validator back a draft, in place of any other
@@ -71,39 +63,13 @@ pub struct DraftArgs {
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
     match args {
-        Args::Describe {
-            validator,
-            endpoint,
-            out,
-        } => describe(&validator, &endpoint, &out, output).await,
+        Args::Describe(args) => describe::run(args, output).await,
         Args::Draft(args) => draft(args, output).await,
         Args::Approve { file, validator } => approve(&file, &validator, output).await,
         Args::Revoke(validator) => revoke(&validator, output),
         Args::Status(args) => status::run(args, output).await,
         Args::Fetch(folder) => fetch::run(&folder, output).await,
     }
-}
-
-async fn describe(args: &validator::Args, endpoint: &str, file: &Path, out: Output) -> Result<()> {
-    ensure!(
-        Descriptor::is_endpoint(endpoint),
-        "--endpoint must be of the form host:port"
-    );
-    let config = args.load()?;
-    let folder = NetworkFolder::load(&config.network)?;
-    let key = KeyFile::load_for(&config.key, &folder.network)?;
-    let rosters = Survey::take(&folder, &config.network).await?.rosters;
-
-    let descriptor = Descriptor::new(&folder.network, &key, rosters.id(), endpoint)?;
-    write_json(file, &descriptor)?;
-    let prose = format!(
-        "Wrote {}, which moves {} to {endpoint}. It is good only for the draft that follows roster {}.",
-        file.display(),
-        descriptor.member.name,
-        rosters.number()
-    );
-    out.print(&descriptor, prose);
-    Ok(())
 }
 
 async fn draft(args: DraftArgs, out: Output) -> Result<()> {
@@ -171,7 +137,7 @@ fn check(draft: &Roster, network: &Network, rosters: &Rosters) -> Result<()> {
         "this draft does not follow roster {open} of this network, which is open; see `lantern roster status`"
     );
     ensure!(
-        rosters.admits(draft),
+        draft.protocol >= protocol,
         "the network runs version {protocol} of the rules, and that never falls"
     );
     ensure!(
@@ -180,6 +146,7 @@ fn check(draft: &Roster, network: &Network, rosters: &Rosters) -> Result<()> {
         Protocol::NEWEST
     );
     draft.verify(network).context("the draft is invalid")?;
+    rosters.committee_after(draft)?;
     if let Some(next) = rosters.next().filter(|next| next.roster != *draft) {
         bail!(
             "a quorum has backed the draft {}, so that must open first; get it with `lantern roster draft --bound`",
@@ -199,20 +166,34 @@ fn summary(draft: &Roster, rosters: &Rosters) -> String {
             "\n  The rules go from version {from} to {to}, for good."
         );
     }
-    for Descriptor {
-        member, endpoint, ..
-    } in &draft.descriptors
-    {
-        _ = write!(text, "\n  {} moves to {endpoint}.", member.name);
+    for descriptor in &draft.descriptors {
+        _ = write!(text, "\n  {}", change(descriptor, rosters));
+    }
+    if rosters.committee().number() == 0 && rosters.newcomers(draft).next().is_some() {
+        text += "\n  Wallets, shops, tills and indexers older than 0.3.0 stop working, for good.";
     }
     text
+}
+
+/// What `descriptor` changes.
+fn change(descriptor: &Descriptor, rosters: &Rosters) -> String {
+    let (seat, endpoint) = (descriptor.seat, &descriptor.endpoint);
+    let Member { name, key } = &descriptor.member;
+    match &rosters.committee().members()[usize::from(seat)] {
+        holder if holder.key == *key => format!("{name} moves to {endpoint}."),
+        holder => format!(
+            "Seat {seat} goes from {} to {name}, at {endpoint}, with the new key {key}.",
+            holder.name
+        ),
+    }
 }
 
 async fn approve(file: &Path, args: &validator::Args, out: Output) -> Result<()> {
     let draft: Roster = read_short(file, "a draft from `lantern roster draft`")?;
     let config = args.load()?;
     let folder = NetworkFolder::load(&config.network)?;
-    let rosters = Survey::take(&folder, &config.network).await?.rosters;
+    let survey = Survey::take(&folder, &config.network).await?;
+    let rosters = &survey.rosters;
 
     let is_open = rosters.open().iter().any(|open| open.roster == draft);
     let value = json!({ "id": draft.id(), "open": is_open });
@@ -224,12 +205,11 @@ async fn approve(file: &Path, args: &validator::Args, out: Output) -> Result<()>
         return Ok(());
     }
 
-    check(&draft, &folder.network, &rosters)?;
-    let key = KeyFile::load_for(&config.key, &folder.network)?.address();
-    let me = folder.network.committee().validator(&key);
-    let me = me.ok_or(lantern_node::Error::NotInCommittee(key))?;
+    check(&draft, &folder.network, rosters)?;
+    survey.check_can_admit(&draft, &folder.network)?;
+    let me = describe::own_seat(&config, &folder.network)?;
     lantern_node::approve(&config, &draft)?;
-    if !survey::shows_approval(&folder, &rosters, me, &draft).await {
+    if !survey::shows_approval(&folder, rosters, me, &draft).await {
         tracing::warn!(
             "your validator does not show the approval yet; check that it runs this build, and can read the file"
         );
@@ -237,7 +217,7 @@ async fn approve(file: &Path, args: &validator::Args, out: Output) -> Result<()>
     let prose = format!(
         "{}\nYour validator backs it from now on. Once a quorum has, it is too late to revoke,\n\
          and no validator can recover on a build that knows nothing of rosters.",
-        summary(&draft, &rosters)
+        summary(&draft, rosters)
     );
     out.print(&value, prose);
     Ok(())

@@ -51,6 +51,7 @@ fn api() -> OpenApiRouter {
         .routes(routes!(routes::holes))
         .routes(routes!(routes::entries))
         .routes(routes!(routes::network))
+        .routes(routes!(routes::rosters))
         .routes(routes!(routes::ready))
 }
 

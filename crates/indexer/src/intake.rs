@@ -14,7 +14,7 @@ use crate::{
     shared::{Lacking, Reach, Shared, View},
 };
 use lantern_protocol::{
-    Address, Entry, EntryId, Invalid, Millis, Slot, Transfer, ValidatorId, Verify as _,
+    Address, Entry, EntryId, Generation, Invalid, Millis, Slot, Transfer, ValidatorId, Verify as _,
     history::Holes,
 };
 use parking_lot::Mutex;
@@ -114,6 +114,14 @@ impl Intake {
     /// Notes that all which the feed of `validator` held at that `moment` has been added, or is a known hole.
     pub fn reached(&self, validator: ValidatorId, moment: Instant) {
         self.state.lock().reached[usize::from(validator)] = Some(moment);
+    }
+
+    /// Forgets what an earlier key of `validator` has said of its feed, if the cursor is still in that.
+    pub fn reseat(&self, validator: ValidatorId, generation: Generation) {
+        let (mut state, seat) = (self.state.lock(), usize::from(validator));
+        if state.cursors[seat].listed.generation() < generation {
+            (state.cursors[seat], state.reached[seat]) = Default::default();
+        }
     }
 
     /// Uses a validator's cursor. Move it only past entries that have been added.

@@ -38,6 +38,7 @@ mod position;
 mod proof;
 mod repair;
 mod rivals;
+mod rosters;
 mod row;
 mod search;
 mod server;

@@ -41,7 +41,7 @@ impl Metrics {
             Miss::Connection(_) => "connection",
             Miss::Rejected(_) => "rejected",
             Miss::Late => "late",
-            Miss::Withheld => "withheld",
+            Miss::Withheld | Miss::Retired => "withheld",
             Miss::Invalid(_) => "invalid",
         };
         self.misses.get_or_create(&[("reason", reason)]).inc();

@@ -13,6 +13,8 @@ pub enum Miss {
     Late,
     #[error("it did not send what was asked for")]
     Withheld,
+    #[error("a roster has given its seat to another key")]
+    Retired,
     #[error("it sent something invalid: {0}")]
     Invalid(#[from] Invalid),
 }

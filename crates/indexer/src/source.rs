@@ -3,7 +3,7 @@
 use crate::{blocking::blocking, miss::Miss, shared::Shared};
 use lantern_net::{Frame, Reader, SendQueue};
 use lantern_protocol::{
-    ValidatorId, decode,
+    Generation, ValidatorId, decode,
     wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::time::Duration;
@@ -17,6 +17,8 @@ const OUTBOX_BYTES: usize = 1 << 17;
 
 /// A connection to one validator. After a miss it is of no more use.
 pub struct Source {
+    /// That of the key which answers.
+    pub generation: Generation,
     reader: Reader,
     outbox: SendQueue,
     asked: u64,
@@ -34,6 +36,7 @@ impl Source {
         let mut writer = JoinSet::new();
         writer.spawn(async move { _ = connection.writer.drain(&queue).await });
         Ok(Self {
+            generation: dialer.generation(),
             reader: connection.reader,
             outbox,
             asked: 0,

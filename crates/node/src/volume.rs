@@ -9,9 +9,9 @@ use std::{
     path::{Path, absolute},
 };
 
-/// Names the store's volume in the key file, unless the key would be missing with it.
-pub(crate) fn note(config: &Config) -> Result<(), Error> {
-    let (store, key) = (absolute(&config.store)?, absolute(&config.key)?);
+/// Names the store's volume in the file of a new `key`, unless that would be missing with it.
+pub fn note(config: &Config, key: &Path) -> Result<(), Error> {
+    let (store, key) = (absolute(&config.store)?, absolute(key)?);
     let volume = store.ancestors().find(|it| is_mount_point(it));
     if let Some(volume) = volume.filter(|it| !key.starts_with(it))
         && let Err(error) = KeyFile::set_volume(&key, volume)

@@ -34,12 +34,18 @@ impl Survey {
     pub async fn take(folder: &NetworkFolder, path: &Path) -> Result<Self> {
         let rosters = RefCell::new(Rosters::new(&folder.network));
         let mut answers = vec![Answer::Silent; folder.network.size()];
-        let saved = NetworkFolder::load_rosters(path, &folder.network);
-        ask_the_silent(folder, &saved, &rosters, &mut answers).await;
-        // Some may have moved since.
-        let learned = rosters.borrow().clone();
-        if learned.number() > saved.number() {
-            ask_the_silent(folder, &learned, &rosters, &mut answers).await;
+        let mut known = NetworkFolder::load_rosters(path, &folder.network);
+        loop {
+            ask_the_silent(folder, &known, &rosters, &mut answers).await;
+            // Some may have moved since, or been replaced by keys that know of more.
+            let learned = rosters.borrow().clone();
+            if learned.number() <= known.number() {
+                break;
+            }
+            for seat in learned.committee().differences(known.committee()) {
+                answers[usize::from(seat)] = Answer::Silent;
+            }
+            known = learned;
         }
 
         ensure!(
@@ -52,17 +58,33 @@ impl Survey {
 
     /// Fails unless a quorum stands behind the chain. A validator that does not vote may have forgotten a roster.
     pub fn check_is_newest(&self, network: &Network) -> Result<()> {
-        let counts = |answer: &&Answer| match answer {
-            Answer::Silent => false,
-            Answer::Page(page) => page.is_voting,
-        };
-        let (voters, quorum) = (self.answers.iter().filter(counts).count(), network.quorum());
+        let voters = network.validators().filter(|&seat| self.votes(seat));
+        let (voters, quorum) = (voters.count(), network.quorum());
         ensure!(
             voters >= quorum,
             "a later roster than {} may be open: {voters} voting validators answered, and it takes {quorum} to tell",
             self.rosters.number()
         );
         Ok(())
+    }
+
+    /// Fails unless those that keep their keys under `draft` are a quorum that votes. Until the newcomers have joined, the network
+    /// has only them.
+    pub fn check_can_admit(&self, draft: &Roster, network: &Network) -> Result<()> {
+        let leaving = Vec::from_iter(self.rosters.newcomers(draft).map(|it| it.seat));
+        let staying = network.validators().filter(|seat| !leaving.contains(seat));
+        let (voters, quorum) = (staying.filter(|&it| self.votes(it)).count(), network.quorum());
+        ensure!(
+            leaving.is_empty() || voters >= quorum,
+            "only {voters} of the validators that keep their keys are voting, and it takes {quorum} to pay until the new ones have joined; \
+             wait for the others, or replace those that are gone first"
+        );
+        Ok(())
+    }
+
+    /// Whether `seat` says that it votes.
+    pub fn votes(&self, seat: ValidatorId) -> bool {
+        matches!(&self.answers[usize::from(seat)], Answer::Page(page) if page.is_voting)
     }
 }
 

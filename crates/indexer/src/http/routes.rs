@@ -13,7 +13,9 @@ use crate::{
 };
 use axum::{Extension, Json};
 use lantern_protocol::{
-    Address, Digest, Genesis, Receipt, Slot, encode,
+    Address, Digest, Genesis, Rank, Receipt, Slot,
+    api::RosterList,
+    encode,
     history::{Holes, IndexerStatus, Opening, Page, Record, Search, Volume, VolumeQuery},
 };
 use serde::Deserialize;
@@ -240,6 +242,22 @@ pub async fn entries(
 )]
 pub async fn network(visitor: Visitor) -> Json<Genesis> {
     Json(visitor.shared.network().genesis().clone())
+}
+
+/// The rosters that have opened since the genesis
+///
+/// As at a gateway: up to eight, `after` the one with that number. They say whose keys signed each receipt.
+#[utoipa::path(
+    get, path = "/v1/rosters", params(("after" = Option<u16>, Query)),
+    responses((status = 200, description = "The rosters", body = RosterList), Problems),
+)]
+pub async fn rosters(
+    visitor: Visitor,
+    Asked((), Resume { after }): Asked<(), Resume<u16>>,
+) -> Reply<RosterList> {
+    let known = visitor.shared.network().rosters();
+    let rosters = known.page_after(Rank::open(after.unwrap_or(0)));
+    (visitor.in_turn(async { Ok(Json(RosterList { rosters })) })).await
 }
 
 /// Whether it has caught up, lacks nothing, and is storing new transfers
