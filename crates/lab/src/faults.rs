@@ -155,7 +155,8 @@ pub struct Options {
     rolling_restart: bool,
 }
 
-fn count_at(text: &str) -> Result<(usize, u64), String> {
+/// Parses `K@T`.
+pub fn count_at(text: &str) -> Result<(usize, u64), String> {
     let parse = |(count, at): (&str, &str)| Some((count.parse().ok()?, at.parse().ok()?));
     text.split_once('@')
         .and_then(parse)

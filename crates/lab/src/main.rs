@@ -14,6 +14,7 @@ mod line;
 mod load;
 mod measure;
 mod pressure;
+mod replace;
 mod report;
 mod scenario;
 mod solo;

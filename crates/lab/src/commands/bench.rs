@@ -7,6 +7,7 @@ use crate::{
     load::{self, Armed, Load},
     measure::{Clock, Micros, SECOND, unix_ms},
     pressure::{self, Pressure},
+    replace::{self, Replacement},
     report::Report,
     scenario::Scenario,
     summary::LoadSummary,
@@ -46,6 +47,9 @@ pub struct Args {
     pressure: pressure::Options,
     #[command(flatten)]
     pub emulation: Emulation,
+    /// Give K seats new keys and empty stores, dark ones first.
+    #[arg(long, value_name = "K@T", value_parser = faults::count_at, conflicts_with = "chaos")]
+    replace: Option<(usize, u64)>,
     /// Confine each validator to one of this many cores, and the gateways and the lab to the rest.
     #[arg(long)]
     cores: Option<usize>,
@@ -215,11 +219,19 @@ pub async fn play_beside(
         clock.reach(0).await;
         emulated.take_link_bytes();
     }
-    inject(&mut host, &mut links, &plan, clock, told).await?;
-    let ended = try_join_all(loads)
-        .await?
-        .into_iter()
-        .collect::<Result<Vec<_>>>()?;
+    let namespaces = links.emulated.as_ref().map(Emulated::namespaces);
+    let (files, namespaces) = (host.files.clone(), namespaces.unwrap_or_default());
+    let mut replacement = Replacement::new(files, folder.clone(), namespaces, &logs)?;
+    let replacing = (args.replace).map(|what| replacement.run(what, clock, &records));
+    let loading = async {
+        inject(&mut host, &mut links, &plan, clock, told).await?;
+        let ended = try_join_all(loads).await?;
+        ended.into_iter().collect::<Result<Vec<_>>>()
+    };
+    let ended = tokio::select! {
+        ended = loading => ended?,
+        Some(Err(error)) = OptionFuture::from(replacing) => return Err(error.context("replacing seats")),
+    };
     let pressed = pressed.await?;
     let examined = OptionFuture::from(examining).await.transpose()?;
     let relay_lag_ms = links.take_lag_ms();
@@ -236,7 +248,8 @@ pub async fn play_beside(
     let findings = OptionFuture::from(trial.map(Trial::end))
         .await
         .transpose()?;
-    drop(host);
+    let replaced = replacement.voting().await;
+    drop((host, replacement));
 
     let mut summaries = try_join_all(ended.into_iter().map(load::Ended::summary)).await?;
     let mut more = pressed.figures(&LoadSummary::timeline_of(&summaries));
@@ -250,6 +263,9 @@ pub async fn play_beside(
     }
     if let Some(lag_ms) = relay_lag_ms {
         more["relay_lag_ms"] = json!(lag_ms);
+    }
+    if args.replace.is_some() {
+        more["replaced"] = json!(replaced);
     }
     if let Some(wan) = wan {
         more["wan"] = json!(wan);
@@ -295,6 +311,9 @@ impl Args {
             shape.here(self.gateways, seed)?
         };
 
+        if let Some((count, _)) = self.replace {
+            replace::seats(&spec, count)?;
+        }
         let hostile = self.faults.chaos.is_some() || spec.has_liars();
         let pressure = self
             .pressure

@@ -52,7 +52,10 @@ pub async fn read(run: &Run, wallet: Wallet, account: Address, gateway: usize) {
 async fn ask(run: &Run, url: &str, query: Query) -> Option<ReadProof> {
     let response = run
         .http
-        .post(format!("{url}/v1/reads"))
+        .post(format!(
+            "{url}/v1/reads?committee={}",
+            run.network.committee().number()
+        ))
         .timeout(LONGEST)
         .json(&query)
         .send()

@@ -7,7 +7,7 @@ use super::Setback;
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use lantern_client::SilenceLimited;
 use lantern_protocol::{
-    Network, SignedTransfer, Slot, Transfer, Verify,
+    Invalid, Network, SignedTransfer, Slot, Transfer, Verify,
     api::{Outcome, StreamRequest},
     decode, encode,
 };
@@ -16,7 +16,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     sync::mpsc,
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 use tokio_tungstenite::tungstenite::{self, Message, protocol::WebSocketConfig};
 
@@ -25,6 +25,7 @@ const PING: Duration = Duration::from_millis(100);
 const STALL: Duration = Duration::from_millis(400);
 /// One that is silent for this long is dialled afresh.
 const DEAD: Duration = Duration::from_secs(5);
+const ROSTER_POLL: Duration = Duration::from_millis(10);
 
 /// What a gateway did.
 #[derive(Debug)]
@@ -145,6 +146,7 @@ impl Connection {
         queue: &mut mpsc::Receiver<StreamRequest>,
     ) {
         let config = WebSocketConfig::default().max_frame_size(Some(64 << 20));
+        let url = format!("{url}?committee={}", self.network.committee().number());
         let opening = tokio_tungstenite::client_async_with_config(url, socket, Some(config));
         let Ok(Ok((socket, _))) = timeout(DEAD, opening).await else {
             return;
@@ -175,16 +177,19 @@ impl Connection {
             }
 
             if let Some(Message::Binary(bytes)) = message {
-                self.tell(
-                    self.check(&bytes)
-                        .unwrap_or_else(|why| News::Forged(why.to_string())),
-                )
-                .await;
+                let (mut news, began) = (self.check(&bytes), Instant::now());
+                // Whoever replaces keys tells the whole load of the roster.
+                while matches!(news, Err(Invalid::Committee)) && began.elapsed() < DEAD {
+                    sleep(ROSTER_POLL).await;
+                    news = self.check(&bytes);
+                }
+                let news = news.unwrap_or_else(|why| News::Forged(why.to_string()));
+                self.tell(news).await;
             }
         }
     }
 
-    fn check(&self, bytes: &[u8]) -> Result<News, lantern_protocol::Invalid> {
+    fn check(&self, bytes: &[u8]) -> Result<News, Invalid> {
         match decode(bytes)? {
             Outcome::Confirmed(bundle) => {
                 bundle.verify(&self.network)?;

@@ -145,6 +145,11 @@ impl Files {
         self.home(node).join("config.toml")
     }
 
+    /// The settings of the key that replaces a validator.
+    pub fn successor(&self, seat: u16) -> PathBuf {
+        self.root.join(format!("successor-{seat}/config.toml"))
+    }
+
     /// The store of `node`.
     pub fn store(&self, node: Node) -> PathBuf {
         self.home(node).join("store")

@@ -200,10 +200,11 @@ async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
 }
 
 fn url(files: &Files, validator: ValidatorId) -> String {
-    format!(
-        "http://{}/accounts",
-        files.admin(Node::Validator(validator))
-    )
+    let admin = match lantern_node::Config::load(&files.successor(validator)) {
+        Ok(successor) => successor.admin,
+        Err(_) => files.admin(Node::Validator(validator)),
+    };
+    format!("http://{admin}/accounts")
 }
 
 async fn dump(url: String, comparison: Comparison) -> Result<Ledger> {
