@@ -50,8 +50,8 @@ func (c *Committee) VerifyLaneRead(q LaneQuery, p LaneProof) (LaneReading, error
 	if len(p.Witnesses) < quorum {
 		return LaneReading{}, errors.New("too few witnesses")
 	}
-	if p.Committee != 0 {
-		return LaneReading{}, errUnknownCommittee
+	if err := c.mayAnswer(p.Committee); err != nil {
+		return LaneReading{}, err
 	}
 	var laneNext, next, held []uint64
 	var credited, debited, paid []Total

@@ -75,8 +75,8 @@ func (c *Committee) VerifyMany(q ManyQuery, p ManyProof) ([][]Witness, error) {
 	if len(p.Witnesses) < quorum || len(p.Counters) != len(q.Accounts) {
 		return nil, errors.New("too few witnesses, or the wrong number of counters")
 	}
-	if p.Committee != 0 {
-		return nil, errUnknownCommittee
+	if err := c.mayAnswer(p.Committee); err != nil {
+		return nil, err
 	}
 	var edges []Hash
 	counters, signers, witnesses := slices.Clone(p.Counters), map[uint16]bool{}, make([][]Witness, len(q.Accounts))

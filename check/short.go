@@ -71,7 +71,7 @@ var shortChecks = []Check{
 type Till struct {
 	*Committee
 	mu   sync.Mutex
-	keys [validators][]BlsKey
+	keys map[Address][]BlsKey // By the validator's key that certified them.
 }
 
 var errUnknownKey = errors.New("a signer's key is not known")
@@ -101,22 +101,43 @@ func (k BlsKey) hint(salt []byte) uint16 {
 // Learn says whether the key is good.
 func (t *Till) Learn(signed SignedKey) bool {
 	s := signed.Statement
-	if s.Epoch != t.Epoch || !t.signedBy(signed.Signer, signed.Signature, "lantern/short-key", s) ||
-		!blsVerify([]BlsKey{s.Key}, "POP", s.Key[:], s.Possession) {
+	seatings := t.chain.Load().seatings
+	at := slices.IndexFunc(seatings, func(it seating) bool {
+		return t.signedAmong(it.keys, signed.Signer, signed.Signature, "lantern/short-key", s)
+	})
+	if s.Epoch != t.Epoch || at < 0 || !blsVerify([]BlsKey{s.Key}, "POP", s.Key[:], s.Possession) {
 		return false
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if known := &t.keys[signed.Signer]; len(*known) < 2 && !slices.Contains(*known, s.Key) {
-		*known = append(*known, s.Key)
+	if t.keys == nil {
+		t.keys = map[Address][]BlsKey{}
+	}
+	if by := seatings[at].keys[signed.Signer]; len(t.keys[by]) < 2 && !slices.Contains(t.keys[by], s.Key) {
+		t.keys[by] = append(t.keys[by], s.Key)
 	}
 	return true
 }
 
-func (t *Till) known(validator int) []BlsKey {
+func (t *Till) known(validator int) []BlsKey { return t.certifiedBy(t.newest().keys[validator]) }
+
+func (t *Till) certifiedBy(key Address) []BlsKey {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.keys[validator]
+	return t.keys[key]
+}
+
+// named gives the keys of a receipt's signers, if they all sat in this committee.
+func (t *Till) named(in seating, r Shares) (keys []BlsKey, signers []int, err error) {
+	for id, hint := range r.Signers {
+		known := t.certifiedBy(in.keys[id])
+		if i := slices.IndexFunc(known, func(k BlsKey) bool { return k.hint(r.Signature[:]) == hint }); i >= 0 {
+			keys, signers = append(keys, known[i]), append(signers, id)
+		} else if hint != 0 {
+			return nil, nil, errUnknownKey
+		}
+	}
+	return keys, signers, nil
 }
 
 // Hints is the `keys` of a sale's link.
@@ -144,13 +165,13 @@ func (t *Till) Verify(code string) (settled Settled, signers []int, err error) {
 		return settled, nil, errors.New("malformed")
 	}
 	var keys []BlsKey
-	for id, hint := range r.Signers {
-		known := t.known(id)
-		if i := slices.IndexFunc(known, func(k BlsKey) bool { return k.hint(r.Signature[:]) == hint }); i >= 0 {
-			keys, signers = append(keys, known[i]), append(signers, id)
-		} else if hint != 0 {
-			return settled, nil, errUnknownKey
+	for _, in := range t.chain.Load().seatings {
+		if keys, signers, err = t.named(in, r); err == nil {
+			break
 		}
+	}
+	if err != nil {
+		return settled, nil, err
 	}
 	if len(signers) < t.quorum() {
 		return settled, nil, errors.New("no quorum")

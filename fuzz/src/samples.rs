@@ -283,14 +283,7 @@ pub fn requests() -> Vec<Request> {
         Request::Checkpoint,
         Request::Blob(GENESIS_STATE.0.manifest),
         Request::OfferToRelay(vec![1, 3]),
-        Request::Relayed(signed(
-            3,
-            RelayedMessage {
-                generation: 0,
-                to: 0,
-                payload,
-            },
-        )),
+        Request::Relayed(relayed(3, payload)),
         Request::Follow {
             from: START,
             checkpoint: 0,
@@ -433,14 +426,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Checkpoint(Some(checkpoint())),
         Reply::Blob(vec![1, 2, 3]),
         Reply::Timing(Default::default()),
-        Reply::Relayed(signed(
-            1,
-            RelayedMessage {
-                generation: 0,
-                to: 0,
-                payload: vec![0; 10],
-            },
-        )),
+        Reply::Relayed(relayed(1, vec![0; 10])),
         Reply::Page(page().into()),
         Reply::Entries(entries()),
         Reply::SharedEntries([entries(), entries()].concat()),
@@ -811,4 +797,13 @@ pub fn links() -> Vec<Vec<u8>> {
     [bare, full, signed.expect("the origin is sound")]
         .map(|link| link.to_uri(&NETWORK).into_bytes())
         .into()
+}
+
+fn relayed(signer: ValidatorId, payload: Vec<u8>) -> Signed<RelayedMessage> {
+    let message = RelayedMessage {
+        generation: 0,
+        to: 0,
+        payload,
+    };
+    signed(signer, message)
 }

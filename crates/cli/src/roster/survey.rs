@@ -73,7 +73,10 @@ impl Survey {
     pub fn check_can_admit(&self, draft: &Roster, network: &Network) -> Result<()> {
         let leaving = Vec::from_iter(self.rosters.newcomers(draft).map(|it| it.seat));
         let staying = network.validators().filter(|seat| !leaving.contains(seat));
-        let (voters, quorum) = (staying.filter(|&it| self.votes(it)).count(), network.quorum());
+        let (voters, quorum) = (
+            staying.filter(|&it| self.votes(it)).count(),
+            network.quorum(),
+        );
         ensure!(
             leaving.is_empty() || voters >= quorum,
             "only {voters} of the validators that keep their keys are voting, and it takes {quorum} to pay until the new ones have joined; \

@@ -2,11 +2,13 @@
 
 use crate::{fixture::*, reads::query};
 use lantern_protocol::*;
+use lantern_short::{Code as _, KeyList, Refusal, Sharer, ShortKeys, ShortReceipt};
+use serde_json::{Value, json};
 
 const NEWCOMERS: [u8; 2] = [0x51, 0x52];
 
 /// The secret of a founder's key, or a newcomer's.
-pub fn secret(key: &Address) -> SecretKey {
+fn secret(key: &Address) -> SecretKey {
     let mut all = (1..=4).chain(NEWCOMERS).map(crate::fixture::key);
     all.find(|it| it.address() == *key).unwrap()
 }
@@ -50,7 +52,7 @@ fn opened_by(committee: &Committee, roster: Roster) -> ProvedRoster {
 }
 
 /// Roster 1 opens version 2. Roster 2 gives seat 1 a new key, and roster 3 seat 2.
-pub fn chain() -> Vec<ProvedRoster> {
+fn chain() -> Vec<ProvedRoster> {
     let mut rosters = Rosters::new(&network());
     for change in [None, Some((1, NEWCOMERS[0])), Some((2, NEWCOMERS[1]))] {
         let descriptors = Vec::from_iter(change.map(|(seat, seed)| taking(&rosters, seat, seed)));
@@ -60,14 +62,14 @@ pub fn chain() -> Vec<ProvedRoster> {
 }
 
 /// The network, for one that knows so many of those.
-pub fn knowing(count: usize) -> Network {
+fn knowing(count: usize) -> Network {
     let network = network();
     network.learn(chain()[..count].to_vec()).unwrap();
     network
 }
 
 /// None of these is roster 4.
-pub fn bad_rosters() -> Vec<(&'static str, ProvedRoster)> {
+fn bad_rosters() -> Vec<(&'static str, ProvedRoster)> {
     let network = knowing(3);
     let (rosters, founders) = (network.rosters(), network.committee_numbered(0).unwrap());
     let with = |descriptors| opened_by(rosters.committee(), next(&rosters, descriptors));
@@ -91,7 +93,7 @@ fn lineup_of(committee: &Committee) -> Lineup {
 }
 
 /// A receipt that names the committee with the number `named`, and is signed by the keys of the one with that of `signers`.
-pub fn receipt(named: u16, signers: u16) -> Receipt {
+fn receipt(named: u16, signers: u16) -> Receipt {
     let network = knowing(3);
     let [named, signers] = [named, signers].map(|it| network.committee_numbered(it).unwrap());
     let signed = vec![transfer(ALICE, 0, 5).sign(&network, &key(ALICE))];
@@ -118,7 +120,7 @@ pub fn receipt(named: u16, signers: u16) -> Receipt {
 }
 
 /// An answer to the usual query, by the committee with this `number`.
-pub fn read(number: u16) -> ReadProof {
+fn read(number: u16) -> ReadProof {
     let network = knowing(3);
     let committee = network.committee_numbered(number).unwrap();
     let read = Read {
@@ -145,6 +147,55 @@ pub fn read(number: u16) -> ReadProof {
         committee: number,
         witnesses: [0, 1, 2].map(witness).into(),
     }
+}
+
+/// The sharers of the seats, each of the key with that generation.
+fn sharers(generations: [Generation; 4]) -> Vec<Sharer> {
+    let network = knowing(3);
+    let sharer = |(seat, generation)| {
+        let key = network.committee().key_of_generation(seat, generation);
+        Sharer::new(&network, seat, &secret(key.unwrap()))
+    };
+    (0..).zip(generations).map(sharer).collect()
+}
+
+/// Those of the founders, and then of the newcomers.
+fn short_keys() -> KeyList {
+    let newcomers = sharers([0, 1, 1, 0]).into_iter().skip(1).take(2);
+    let all = sharers([0; 4]).into_iter().chain(newcomers);
+    let keys = all.map(|it| it.key().clone()).collect();
+    KeyList { keys }
+}
+
+/// One by each committee, and then one whose signers never sat together.
+fn short_receipts() -> [ShortReceipt; 4] {
+    [[0; 4], [0, 1, 0, 0], [0, 1, 1, 0], [0, 0, 1, 0]]
+        .map(|it| crate::short::signed_by(sharers(it)))
+}
+
+pub fn vectors() -> Value {
+    let bad_roster = |(name, proved)| json!({ "name": name, "json": proved });
+    let both = |it: Receipt| json!({ "json": it, "bytes": hex::encode(encode(&it)) });
+    let [short @ .., mixed] = short_receipts().map(|it| it.to_code());
+    json!({
+        "rosters": chain(),
+        "bad_rosters": Value::from_iter(bad_rosters().into_iter().map(bad_roster)),
+        "receipts": ([0, 2, 3].map(|it| both(receipt(it, it)))),
+        "bad_receipts": [receipt(3, 2), receipt(2, 3)],
+        "reads": ([0, 2, 3].map(read)),
+        "short_keys": short_keys().keys,
+        "short": short,
+        "mixed_short": mixed,
+    })
+}
+
+#[test]
+fn a_short_receipt_verifies_for_ever_if_its_signers_sat_together() {
+    let (network, mut keys) = (knowing(3), ShortKeys::default());
+    assert!(keys.learn_all(&knowing(2), &short_keys()).is_err());
+    keys.learn_all(&network, &short_keys()).unwrap();
+    let verdicts = short_receipts().map(|it| keys.verify(&network, &it).err());
+    assert_eq!(verdicts, [None, None, None, Some(Refusal::UnknownKey(1))]);
 }
 
 #[test]

@@ -122,6 +122,17 @@ fn lone_share(scene: &Scene) -> ShortReceipt {
     }
 }
 
+/// A receipt by the first three of these `sharers`, whoever they are.
+pub fn signed_by(sharers: Vec<Sharer>) -> ShortReceipt {
+    let mut scene = Scene::with(sharers, network());
+    let (settled, mut shares) = (scene.settled(0), scene.shares(0));
+    shares.remove(&3);
+    (scene
+        .gateway
+        .combine(&scene.network, settled, &shares, None))
+    .unwrap()
+}
+
 pub fn vectors() -> Value {
     let (mut scene, mut other) = (Scene::new(network()), Scene::two_faced());
     let under_lineup = scene.receipt_under(crate::lineups::lineup());

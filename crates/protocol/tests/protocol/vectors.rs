@@ -101,6 +101,7 @@ fn vectors() -> Value {
         "gateway_order": gateway_order(),
         "lanes": crate::lanes::vectors(),
         "lineups": crate::lineups::vectors(),
+        "committees": crate::keys::vectors(),
         "query": reads::query(),
         "reads": good_reads(),
         "bad_reads": refused(reads::bad()),
