@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-var twinChecks = []Check{comesBack("D103/twin-ends", "twin")}
+var twinChecks = []Check{comesBack("D142/twin-ends", "twin")}
 
 var anchorSetting = regexp.MustCompile(`(?m)^anchor = .*\n`)
 

@@ -1922,3 +1922,24 @@ A receipt holds its whole run, so most now pad with the sender's own settled tra
 
 `a_draft_holds_only_fresh_descriptors_of_the_keys_that_have_the_seats` required that a descriptor with another key be refused as an unknown version. A roster may now change a key. The same descriptor is still refused, since that key did not sign it,
 and the test is named for that. `keys.rs` beside it has the keys that may not take a seat.
+## New networks begin in version 2
+
+Every test that founds a network now runs under lineups, but for those below that say version 1. [The switch](decisions/the-switch.md) says why.
+
+| Test | What became of it |
+|---|---|
+| `anchor/leaving.rs`, `anchor/tables.rs`, and those of `enrol`, `leave` or an older build's row in `anchor/operating.rs` and `faults.rs` | Unchanged, on a network of version 1, since only that has those commands. `anchor/lives.rs` tests what replaces them |
+| The rest of `anchor/` | They are founded with their anchors, and no longer enrolled. `receipt` now tries every lineup that a refusal has shown, so it asks for more than before |
+| `a_row_that_is_restored_after_a_takeover…`, `…after_a_move…` | The replaced process now doubts, where it recovered. They still demand no vote and no second receipt |
+| `a_row_that_another_has_written_and_a_new_server…` | It is `a_new_server_has_peers_asked`. A row with no stamp now counts as restored, so its first half would only repeat `a_rewritten_row_vouches_for_nothing` |
+| `a_server_that_could_forget_is_refused` | It asks `anchor status`, where it asked `anchor enrol`. A missing table is now made, so that refusal is gone |
+| `a_recovery_fences_off_the_votes_of_a_clock…` | It read the fence. It now shows the early batch to every validator once its time has come, and each must refuse it |
+| `validators_whose_fences_are_an_hour_ahead…` | On version 1. Its twin on version 2 must pay |
+| `with_one_dark_a_reboot_waits_until_its_operator_speaks` | `trust` was refused for any store that the witness had seen. A whole store can now doubt, as after a twin, so it is refused for one that the witness shows to be old, with `--alone` too |
+| `pockets.rs` | Its liar lies in surveys and in lives' reports. A claim needs its honest peers up, so they start before the decoys are seen, and the grace keeps their reports later. It no longer asserts the phase at that moment |
+| Every rollback in `cli/tests`, the lab and the outside check | It keeps the store's `home`, as a snapshot would. Every store now has one, and a copied one would give the rollback away |
+| `operators_and_a_liar_cannot_make_this_build_back_version_2` | It asks for the version after the newest |
+| The outside check: `P3/signed-twice-after-loss` | Every run excused it. It now allows a second vote only in a later life, and is not excused |
+| `P10/voted-against-a-receipt` | The vote must follow the receipt. In the older acts the fault between them implied that. A twin's fault spans both |
+| `D121/thaws` | It demanded a new lane of three accounts, though validators may finish a rival before the split. One that has not frozen is replaced, and the run fails if none has |
+| The old wallet in `-upgrade-from` | From version 2 on it pays through gateways, since it can make no lineup |

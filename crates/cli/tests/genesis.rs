@@ -200,7 +200,7 @@ fn an_operator_catches_a_dishonest_assembler() {
             "\"chunk_accounts\": 1",
             "chunk_accounts",
         ),
-        ("\"epoch\": 4294967296", "\"epoch\": 7", "its epoch"),
+        ("\"epoch\": 8589934592", "\"epoch\": 7", "its epoch"),
     ] {
         ceremony.edit("network/genesis.json", from, to);
         ceremony.run("genesis verify").fails(words);

@@ -1,6 +1,6 @@
 //! What an operator is shown of a validator's life, and of why it waits for one. It applies once version 2 is open.
 
-use lantern_protocol::{Life, Millis, ValidatorId, wire::LifeStage};
+use lantern_protocol::{Life, Millis, Protocol, ValidatorId, wire::LifeStage};
 use lantern_validator_rules::{Validator, reports_needed};
 use serde::Serialize;
 
@@ -31,7 +31,7 @@ impl LifeView {
             false => safety.floor(seat) == Life::ZERO,
         };
         let seats = network.validators().filter(is_in_life_0);
-        let has_switched = network.genesis().protocol() < safety.rosters().protocol();
+        let has_switched = network.genesis().protocol() < Protocol::LINEUPS;
         let wait = Wait {
             stage: safety.life_stage(),
             has_claimed: safety.life().is_some(),
@@ -76,7 +76,8 @@ impl Wait {
                 self.with_word
             ),
             LifeStage::Doubting => format!(
-                "{short}. It takes {needed}, or else an answer from every other. If too few will return, and this disk has \
+                "{short}. Nothing shows that its disk is whole: it has rebooted, its store is a copy, its anchor has changed, or the \
+                 anchor's row was emptied, restored or failed over. It takes {needed} that vote, or else an answer from every other. If too few will return, and this disk has \
                  certainly not gone back, stop it, run `lantern trust`, and start it. If the store is a copy, or another \
                  process has started with its key and never voted, add --alone"
             ),

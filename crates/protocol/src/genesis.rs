@@ -129,7 +129,7 @@ impl Genesis {
 
     /// The epoch of a new network, which [thaws](Network::thaws) from the start. The mark is here, and not in `version`,
     /// because a client that knows nothing of lanes takes any epoch, and so can still pay on such a network.
-    pub const EPOCH: u64 = Self::epoch_of(Protocol::THAWS);
+    pub const EPOCH: u64 = Self::epoch_of(Protocol::NEWEST);
 
     /// The epoch of a network that begins with that version of the rules.
     pub const fn epoch_of(protocol: Protocol) -> u64 {

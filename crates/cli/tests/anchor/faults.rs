@@ -4,10 +4,11 @@
 use crate::{
     anchored,
     cluster::{ALL, Cluster, eventually, key_file, reserve_port},
-    wire::batch,
+    enrolled,
+    wire::{batch, batch_under},
 };
 use lantern_protocol::{
-    Certificate, Digest, Entry, SignedTransfer, ValidatorId, Vote,
+    Certificate, Digest, Entry, SignedBatch, SignedTransfer, ValidatorId, Vote,
     wire::{Phase, Reply, Request, RequestError},
 };
 use rustix::process::Signal;
@@ -16,12 +17,23 @@ use tokio::{net::TcpSocket, time::timeout};
 
 const LIAR: ValidatorId = 3;
 /// The folder of a second process with validator 0's key.
-const TWIN: ValidatorId = 4;
+pub const TWIN: ValidatorId = 4;
 
 impl Cluster {
-    /// The receipt that `voters` and the liar give a new batch, if they do. A validator that is silent is not waited for.
-    async fn receipt(&self, voters: [ValidatorId; 2], run: &[SignedTransfer]) -> Option<Entry> {
-        let (network, batch) = (&self.folder.network, batch(run));
+    /// The receipt that `voters` and the liar give a new batch under any lineup, if they do. A refusal may show one more.
+    pub async fn receipt(&self, voters: [ValidatorId; 2], run: &[SignedTransfer]) -> Option<Entry> {
+        for nth in 0.. {
+            let lineup = self.lineups.lock().unwrap().get(nth)?.clone();
+            if let Some(entry) = self.certify(voters, batch_under(lineup, run)).await {
+                return Some(entry);
+            }
+        }
+        None
+    }
+
+    /// A validator that is silent is not waited for.
+    async fn certify(&self, voters: [ValidatorId; 2], batch: SignedBatch) -> Option<Entry> {
+        let network = &self.folder.network;
         let header = batch.batch.header();
         let mut votes = Vec::new();
         for id in voters {
@@ -77,7 +89,7 @@ impl Cluster {
     }
 
     /// Copies validator 0's folder, less its witness, for a process on other ports.
-    fn copy_to_twin(&self) -> [TcpSocket; 2] {
+    pub fn copy_to_twin(&self) -> [TcpSocket; 2] {
         self.copy((0, ""), (TWIN, ""));
         std::fs::remove_file(self.path(TWIN, "witness")).unwrap();
         let (path, ports) = (
@@ -91,7 +103,7 @@ impl Cluster {
     }
 
     /// Makes this test's requests for validator 0 go to the process in that folder.
-    fn dial(&mut self, process: ValidatorId) {
+    pub fn dial(&mut self, process: ValidatorId) {
         self.folder.peers.validators[0] = self.config(process).listen.to_string();
     }
 }
@@ -116,7 +128,7 @@ async fn an_old_disk_that_comes_back_with_a_reboot_gives_no_second_receipt() {
 
     // Not even its operator's word overrules the anchor.
     cluster.reboot(&[0]);
-    cluster.copy((0, "backup"), (0, "store"));
+    cluster.roll_back(0);
     cluster.succeeds(0, "trust", "count its own disk");
     cluster.start(0, "");
     cluster.gives_no_second_receipt(Phase::Recovering).await;
@@ -312,7 +324,7 @@ async fn an_old_disk_beside_an_emptied_anchor_gives_no_second_receipt() {
     let first = cluster.pocket().await;
 
     cluster.reboot(&[0]);
-    cluster.copy((0, "backup"), (0, "store"));
+    cluster.roll_back(0);
     let key = Digest(key_file(0).key().address().0);
     postgres.sql(&format!(
         "DELETE FROM lantern_anchors WHERE validator = '{key}'"
@@ -388,7 +400,7 @@ async fn restore_the_row_after_a_successor(has_store: bool) {
     let rival = batch(&cluster.run(2, 0..1, 6));
     let vote = timeout(Duration::from_secs(2), cluster.vote(0, &rival)).await;
     assert!(!matches!(vote, Ok(Some(_))), "a vote with no peer's word");
-    cluster.gives_no_second_receipt(Phase::Recovering).await;
+    cluster.gives_no_second_receipt(Phase::Doubting).await;
     cluster.mends(&first).await;
 }
 
@@ -404,7 +416,7 @@ async fn a_rewritten_row_vouches_for_nothing() {
     cluster.logs(0, "the disk is in doubt").await;
     // Bug A16.
     cluster
-        .logs(0, "the anchor's row was emptied, restored")
+        .is_unready_for(0, "the anchor's row was emptied, restored")
         .await;
     assert_eq!(cluster.get(0, "/ready").await, None);
     cluster.succeeds(3, "anchor status", "was restored");
@@ -414,22 +426,14 @@ async fn a_rewritten_row_vouches_for_nothing() {
 }
 
 #[tokio::test]
-async fn a_row_that_another_has_written_and_a_new_server_each_have_peers_asked() {
+async fn a_new_server_has_peers_asked() {
     let (mut cluster, mut postgres) = anchored().await;
     cluster.kill(&[3]);
     let breaks = || cluster.log(0).matches("so peers are asked").count();
-    for nth in 0..2 {
-        let before = breaks();
-        match nth {
-            // As an older build writes it, with no stamp.
-            0 => drop(postgres.sql("UPDATE lantern_anchors SET swaps = 1")),
-            _ => postgres.start(""),
-        }
-        eventually("a break", async || (breaks() > before).then_some(())).await;
-        cluster
-            .pay(&[0, 1, 2], &cluster.run(1, nth..nth + 1, 1))
-            .await;
-    }
+    let before = breaks();
+    postgres.start("");
+    eventually("a break", async || (breaks() > before).then_some(())).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..2, 1)).await;
 
     let before = breaks();
     for nth in 2..12 {
@@ -443,7 +447,7 @@ async fn a_row_that_another_has_written_and_a_new_server_each_have_peers_asked()
 /// Bug Z402.
 #[tokio::test]
 async fn a_key_file_and_settings_from_before_enrolment_give_no_second_receipt() {
-    let (mut cluster, _postgres) = anchored().await;
+    let (mut cluster, _postgres) = enrolled().await;
     cluster.kill(&[0]);
     let _ports = cluster.copy_to_twin();
     cluster.restart(&[0]).await;
@@ -485,7 +489,7 @@ async fn a_key_file_and_settings_from_before_enrolment_give_no_second_receipt() 
 /// Bug Z761.
 #[tokio::test]
 async fn an_enrolment_beside_a_copy_waits_until_its_operator_has_ended_that() {
-    let (mut cluster, postgres) = (Cluster::new().await, crate::Postgres::new());
+    let (mut cluster, postgres) = (Cluster::in_version_1().await, crate::Postgres::new());
     cluster.kill(&[0]);
     let _ports = cluster.copy_to_twin();
     std::fs::remove_dir_all(cluster.path(TWIN, "store")).unwrap();
@@ -520,9 +524,7 @@ async fn of_two_processes_on_two_primaries_the_first_gives_way() {
     cluster.signal(0, Signal::STOP);
     let _ports = cluster.copy_to_twin();
     cluster.signal(0, Signal::CONT);
-    lantern_net::KeyFile::set_anchor(&cluster.path(TWIN, "validator.key"), None).unwrap();
     cluster.name_anchor(TWIN, Some(&second.url()));
-    cluster.succeeds(TWIN, "anchor enrol", "is enrolled");
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
 
     cluster.start(TWIN, "");
@@ -537,7 +539,7 @@ async fn of_two_processes_on_two_primaries_the_first_gives_way() {
 /// Bug Z1676. `619b9194` adds one to `swaps` with each write.
 #[tokio::test]
 async fn a_stamp_that_an_older_build_has_counted_on_is_not_taken_for_a_restore() {
-    let (mut cluster, postgres) = anchored().await;
+    let (mut cluster, postgres) = enrolled().await;
     cluster.kill(&[0, 3]);
     postgres.sql("UPDATE lantern_anchors SET swaps = swaps + 3");
     cluster.restart(&[0]).await;

@@ -1,8 +1,8 @@
-//! Which enrolment `lantern anchor leave` may end, and where it finds the peers.
+//! Version 1 of the rules: which enrolment `lantern anchor leave` may end, and where it finds the peers.
 
 use crate::{
-    anchored,
     cluster::{ALL, Cluster, eventually, reserve_port},
+    enrolled,
 };
 use lantern_protocol::{
     Rank,
@@ -16,7 +16,7 @@ const STANDBY: u16 = 4;
 /// Bug Z1060.
 #[tokio::test]
 async fn an_old_key_file_does_not_end_a_later_enrolment() {
-    let (mut cluster, postgres) = anchored().await;
+    let (mut cluster, postgres) = enrolled().await;
     postgres.sql("CREATE DATABASE postgres2");
     let second = postgres.url() + "2";
     cluster.kill(&[0]);
@@ -100,7 +100,7 @@ async fn a_roster_that_one_folder_holds_outlives_the_loss_of_every_disk() {
 /// Bug Z1065.
 #[tokio::test]
 async fn leaving_finds_a_peer_that_a_roster_has_moved() {
-    let (mut cluster, _postgres) = anchored().await;
+    let (mut cluster, _postgres) = enrolled().await;
     let port = reserve_port();
     let mut moved = cluster.config(1);
     moved.listen = port.local_addr().unwrap();
@@ -118,7 +118,7 @@ async fn leaving_finds_a_peer_that_a_roster_has_moved() {
 /// Bugs Z1093 and O21.
 #[tokio::test]
 async fn a_store_from_before_its_key_left_recovers_by_itself() {
-    let (mut cluster, _postgres) = anchored().await;
+    let (mut cluster, _postgres) = enrolled().await;
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
     cluster.kill(&[0]);
     cluster.copy((0, "store"), (0, "backup"));
@@ -142,7 +142,7 @@ async fn a_store_from_before_its_key_left_recovers_by_itself() {
 /// Bug O3.
 #[tokio::test]
 async fn a_key_whose_disk_and_anchor_are_both_lost_moves_to_another() {
-    let (mut cluster, postgres) = anchored().await;
+    let (mut cluster, postgres) = enrolled().await;
     cluster.reboot(&[0]);
     fs::remove_dir_all(cluster.path(0, "store")).unwrap();
     cluster.succeeds(0, "anchor leave --lost", "has left");
@@ -160,7 +160,7 @@ async fn a_key_whose_disk_and_anchor_are_both_lost_moves_to_another() {
 async fn a_key_does_not_leave_a_row_that_another_process_moves() {
     // On a loaded machine the holder may stall for as long as the command watches.
     for _ in 0..3 {
-        let (mut cluster, _postgres) = anchored().await;
+        let (mut cluster, _postgres) = enrolled().await;
         cluster.kill(&[0]);
         cluster.copy((0, ""), (STANDBY, ""));
         cluster.restart(&[0]).await;
@@ -176,7 +176,7 @@ async fn a_key_does_not_leave_a_row_that_another_process_moves() {
 /// Bugs Z1987 and Z1988. No process runs on the second anchor, and a peer misses the first word that the key has left it.
 #[tokio::test]
 async fn a_key_is_enrolled_again_only_once_peers_bar_its_earlier_files() {
-    let (mut cluster, postgres) = anchored().await;
+    let (mut cluster, postgres) = enrolled().await;
     let set_up = |cluster: &Cluster, number: &str| {
         postgres.sql(&format!("CREATE DATABASE postgres{number}"));
         cluster.name_anchor(0, Some(&(postgres.url() + number)));
@@ -214,7 +214,7 @@ async fn a_key_is_enrolled_again_only_once_peers_bar_its_earlier_files() {
 /// Bug Z2270. The first anchor was lost, and so has no tombstone.
 #[tokio::test]
 async fn a_stale_row_does_not_let_a_key_be_enrolled_beside_its_later_anchor() {
-    let (mut cluster, postgres) = anchored().await;
+    let (mut cluster, postgres) = enrolled().await;
     postgres.sql("CREATE DATABASE postgres2");
     cluster.kill(&[0]);
     cluster.copy((0, "validator.key"), (0, "old.key"));

@@ -14,6 +14,7 @@ mod faults;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod leaving;
+mod lives;
 mod operating;
 mod postgres;
 mod switchover;
@@ -24,22 +25,27 @@ use lantern_protocol::ValidatorId;
 use postgres::Postgres;
 use std::process::Command;
 
-/// A running network whose validators began with no anchor, and were then enrolled in `url`.
-async fn enrolled_in(url: &str) -> Cluster {
-    let mut cluster = Cluster::new().await;
-    cluster.kill(&ALL);
-    for id in ALL {
-        cluster.name_anchor(id, Some(url));
-        cluster.succeeds(id, "anchor setup", "is ready");
-        cluster.succeeds(id, "anchor enrol", "Its store is whole");
-    }
-    cluster.restart(&ALL).await;
-    cluster
+/// A running network whose validators were founded with their anchors at `url`.
+async fn anchored_at(url: &str) -> Cluster {
+    Cluster::with(u64::MAX, |config| config.anchor = Some(url.into())).await
 }
 
 async fn anchored() -> (Cluster, Postgres) {
     let postgres = Postgres::new();
-    (enrolled_in(&postgres.url()).await, postgres)
+    (anchored_at(&postgres.url()).await, postgres)
+}
+
+/// A running network of version 1, whose validators began with no anchor, and were then enrolled.
+async fn enrolled() -> (Cluster, Postgres) {
+    let (mut cluster, postgres) = (Cluster::in_version_1().await, Postgres::new());
+    cluster.kill(&ALL);
+    for id in ALL {
+        cluster.name_anchor(id, Some(&postgres.url()));
+        cluster.succeeds(id, "anchor setup", "is ready");
+        cluster.succeeds(id, "anchor enrol", "Its store is whole");
+    }
+    cluster.restart(&ALL).await;
+    (cluster, postgres)
 }
 
 impl Cluster {

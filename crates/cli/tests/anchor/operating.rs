@@ -1,9 +1,9 @@
 //! The commands, and the servers that are refused.
 
 use crate::{
-    anchored,
+    anchored_at,
     cluster::{ALL, Cluster, eventually},
-    enrolled_in,
+    enrolled,
     postgres::Postgres,
 };
 use lantern_net::{KeyFile, NetworkFolder};
@@ -14,7 +14,7 @@ use std::{fs, path::Path, process::Command};
 async fn validators_anchor_behind_a_pooler_that_shares_connections() {
     let postgres = Postgres::new();
     let pooler = postgres.pooler();
-    let cluster = enrolled_in(&pooler.url()).await;
+    let cluster = anchored_at(&pooler.url()).await;
     cluster.pay(&ALL, &cluster.run(1, 0..10, 1)).await;
 
     postgres.sql("ALTER SYSTEM SET synchronous_commit = off");
@@ -31,21 +31,20 @@ async fn validators_anchor_behind_a_pooler_that_shares_connections() {
 async fn a_server_that_could_forget_is_refused() {
     let (cluster, mut postgres) = (Cluster::new().await, Postgres::new());
     cluster.name_anchor(0, Some(&postgres.url()));
-    cluster.refuses(0, "anchor enrol", "run `lantern anchor setup`");
     cluster.succeeds(0, "anchor setup", "is ready");
 
     let standby = postgres.standby();
     cluster.name_anchor(1, Some(&standby.url()));
-    for command in ["anchor setup", "anchor enrol"] {
+    for command in ["anchor setup", "anchor status"] {
         cluster.refuses(1, command, "standby");
     }
     drop(standby);
 
     postgres.sql("ALTER TABLE lantern_anchors SET UNLOGGED");
-    cluster.refuses(0, "anchor enrol", "unlogged");
+    cluster.refuses(0, "anchor status", "unlogged");
     postgres.sql("ALTER TABLE lantern_anchors SET LOGGED");
     postgres.start("-c fsync=off");
-    cluster.refuses(0, "anchor enrol", "fsync = off");
+    cluster.refuses(0, "anchor status", "fsync = off");
 
     cluster.name_anchor(0, Some("db.example.com"));
     cluster.refuses(0, "anchor setup", "a URL such as");
@@ -89,7 +88,7 @@ async fn an_anchors_certificate_is_verified() {
         )
     };
 
-    let cluster = enrolled_in(&url("server")).await;
+    let cluster = anchored_at(&url("server")).await;
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
     let encrypted = "SELECT bool_and(ssl) FROM pg_stat_ssl JOIN pg_stat_activity USING (pid)
         WHERE application_name = 'lantern-validator'";
@@ -184,13 +183,12 @@ async fn on_a_real_network_init_and_every_start_need_an_anchor_elsewhere_or_the_
 }
 
 #[tokio::test]
-async fn init_enrols_a_new_validator_whose_first_start_may_follow_a_reboot() {
+async fn init_anchors_a_new_validator_whose_first_start_may_follow_a_reboot() {
     let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
     cluster.reboot(&ALL);
     for id in [0, 1, 2] {
         fs::remove_dir_all(cluster.path(id, "store")).unwrap();
         cluster.name_anchor(id, Some(&postgres.url()));
-        cluster.succeeds(id, "anchor setup", "is ready");
         cluster.succeeds(id, "init", "Created");
     }
     cluster.reboot(&[0, 1, 2]);
@@ -200,7 +198,7 @@ async fn init_enrols_a_new_validator_whose_first_start_may_follow_a_reboot() {
 
 #[tokio::test]
 async fn a_store_that_no_witness_vouches_for_is_enrolled_in_doubt() {
-    let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
+    let (mut cluster, postgres) = (Cluster::in_version_1().await, Postgres::new());
     cluster.name_anchor(0, Some(&postgres.url()));
     cluster.succeeds(0, "anchor setup", "is ready");
     cluster.refuses(0, "anchor enrol", "another process");
@@ -216,7 +214,7 @@ async fn a_store_that_no_witness_vouches_for_is_enrolled_in_doubt() {
 
 #[tokio::test]
 async fn a_store_that_was_enrolled_in_doubt_refuses_an_older_key_file_before_its_first_start() {
-    let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
+    let (mut cluster, postgres) = (Cluster::in_version_1().await, Postgres::new());
     cluster.reboot(&[0]);
     cluster.name_anchor(0, Some(&postgres.url()));
     cluster.succeeds(0, "anchor setup", "is ready");
@@ -235,7 +233,7 @@ async fn a_store_that_was_enrolled_in_doubt_refuses_an_older_key_file_before_its
 
 #[tokio::test]
 async fn an_enrolled_key_runs_without_its_anchor_only_once_it_has_left() {
-    let (mut cluster, postgres) = anchored().await;
+    let (mut cluster, postgres) = enrolled().await;
     cluster.kill(&[0]);
     cluster.copy((0, "validator.key"), (0, "old.key"));
     for other in [None, Some("none"), Some(&*format!("{}2", postgres.url()))] {
@@ -272,7 +270,7 @@ async fn an_enrolled_key_runs_without_its_anchor_only_once_it_has_left() {
 
 #[tokio::test]
 async fn a_key_file_from_before_enrolment_runs_an_enrolled_store_only_once_it_has_left() {
-    let (mut cluster, postgres) = anchored().await;
+    let (mut cluster, postgres) = enrolled().await;
     for (id, leave) in [(0, "anchor leave"), (1, "anchor leave --lost")] {
         cluster.kill(&[id]);
         KeyFile::set_anchor(&cluster.path(id, "validator.key"), None).unwrap();
@@ -302,7 +300,7 @@ async fn a_key_file_from_before_enrolment_runs_an_enrolled_store_only_once_it_ha
 /// Bug O1. To go back a release, an operator sets the store aside.
 #[tokio::test]
 async fn a_key_that_has_left_recovers_without_the_store_that_it_left_on() {
-    let (mut cluster, _postgres) = anchored().await;
+    let (mut cluster, _postgres) = enrolled().await;
     cluster.kill(&[0, 1]);
     cluster.refuses(0, "anchor leave", "nothing has changed");
     cluster.restart(&[0, 1]).await;
@@ -387,7 +385,7 @@ async fn on_a_real_network_the_settings_must_say_what_becomes_of_receipts() {
 #[tokio::test]
 #[should_panic(expected = "is not the one that this key was enrolled in")]
 async fn a_dump_from_before_the_table_had_an_id_needs_no_operator() {
-    let (cluster, postgres) = anchored().await;
+    let (cluster, postgres) = enrolled().await;
     postgres.sql("COMMENT ON TABLE lantern_anchors IS NULL");
     cluster.succeeds(0, "anchor status", "is fit");
 }
@@ -436,9 +434,6 @@ async fn a_start_that_has_no_room_for_its_claim_prunes() {
     }
     cluster.kill(&[0]);
     cluster.name_anchor(0, Some(&postgres.url()));
-    cluster.succeeds(0, "anchor setup", "is ready");
-    cluster.succeeds(0, "anchor enrol", "is enrolled");
-    postgres.sql("DELETE FROM lantern_anchors");
 
     let mut config = cluster.config(0);
     config.disk_budget_mib = 2.try_into().unwrap();

@@ -1,8 +1,8 @@
 //! A URL with several hosts, for an anchor, a merchant's books and its send log.
 
 use crate::{
+    anchored_at,
     cluster::{ALL, Cluster},
-    enrolled_in,
     harness::{Net, eventually, shop::Shop},
     postgres::Postgres,
 };
@@ -45,7 +45,7 @@ impl Hosts {
 #[tokio::test]
 async fn validators_follow_their_anchor_to_another_host() {
     let mut hosts = Hosts::new();
-    let cluster = enrolled_in(&hosts.url()).await;
+    let cluster = anchored_at(&hosts.url()).await;
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
     hosts.switch_over();
     cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;

@@ -1,8 +1,8 @@
-//! One URL can lead to several tables, and an enrolled key must use only its own (bug Q2).
+//! Version 1 of the rules: one URL can lead to several tables, and an enrolled key must use only its own (bug Q2).
 
 use crate::{
-    anchored,
     cluster::{ALL, Cluster},
+    enrolled,
     postgres::Postgres,
 };
 use lantern_net::KeyFile;
@@ -27,7 +27,7 @@ fn drop_id(cluster: &Cluster) {
 
 #[tokio::test]
 async fn an_enrolled_key_neither_makes_nor_uses_the_table_of_another_role() {
-    let (mut cluster, postgres) = anchored().await;
+    let (mut cluster, postgres) = enrolled().await;
     cluster.kill(&[0]);
     cluster.copy((0, "validator.key"), (0, "enrolled.key"));
     cluster.name_anchor(0, Some(&second_role(&postgres)));
@@ -61,7 +61,7 @@ async fn an_enrolled_key_neither_makes_nor_uses_the_table_of_another_role() {
 /// Bugs Z2271 and Z1721.
 #[tokio::test]
 async fn a_key_file_from_before_ids_runs_only_once_it_is_enrolled_again() {
-    let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
+    let (mut cluster, postgres) = (Cluster::in_version_1().await, Postgres::new());
     cluster.kill(&[0]);
     cluster.name_anchor(0, Some(&postgres.url()));
     cluster.succeeds(0, "anchor setup", "is ready");
@@ -92,7 +92,7 @@ async fn a_key_file_from_before_ids_runs_only_once_it_is_enrolled_again() {
 
 #[tokio::test]
 async fn a_lost_table_is_replaced_only_on_its_operators_word() {
-    let (cluster, postgres) = anchored().await;
+    let (cluster, postgres) = enrolled().await;
     postgres.sql("DROP TABLE lantern_anchors");
     cluster.logs(0, REFUSAL).await;
     cluster.refuses(0, "anchor setup", "--lost");
@@ -103,7 +103,7 @@ async fn a_lost_table_is_replaced_only_on_its_operators_word() {
 /// Bugs Z1675 and Z1678.
 #[tokio::test]
 async fn only_enrolling_dates_a_key_file_and_the_id_holds_nothing_else() {
-    let (cluster, postgres) = anchored().await;
+    let (cluster, postgres) = enrolled().await;
     let comment = postgres.sql("SELECT obj_description('lantern_anchors'::regclass)");
     for is_dated in [true, false] {
         let key = KeyFile::load(&cluster.path(0, "validator.key")).unwrap();
@@ -118,7 +118,7 @@ async fn only_enrolling_dates_a_key_file_and_the_id_holds_nothing_else() {
 /// Bug Z1446.
 #[tokio::test]
 async fn a_dump_from_before_setup_is_known_only_in_its_old_place_and_vouches_for_nothing() {
-    let (mut cluster, postgres) = anchored().await;
+    let (mut cluster, postgres) = enrolled().await;
     cluster.kill(&ALL);
     postgres.sql("COMMENT ON TABLE lantern_anchors IS NULL");
     drop_id(&cluster);

@@ -3,8 +3,8 @@
 use lantern_net::{KeyFile, NetworkFolder, Peers};
 use lantern_node::Config;
 use lantern_protocol::{
-    Account, ChunkWriter, Genesis, Member, Network, Parameters, SecretKey, ValidatorId, decode,
-    wire::Status,
+    Account, ChunkWriter, Genesis, Lineup, Member, Network, Parameters, Protocol, SecretKey,
+    ValidatorId, decode, wire::Status,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use std::{
@@ -13,6 +13,7 @@ use std::{
     num::NonZeroU16,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Output},
+    sync::Mutex,
     time::{Duration, Instant},
 };
 use tempfile::TempDir;
@@ -52,6 +53,8 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
 
 pub struct Cluster {
     pub folder: NetworkFolder,
+    /// Each lineup that validators' refusals have led to, in order.
+    pub lineups: Mutex<Vec<Lineup>>,
     root: TempDir,
     ports: Vec<TcpSocket>,
     running: BTreeMap<ValidatorId, Child>,
@@ -112,6 +115,12 @@ impl Cluster {
         Self::with(u64::MAX, |_| {}).await
     }
 
+    /// The same, as release 0.2.0 founded one.
+    pub async fn in_version_1() -> Self {
+        let epoch = Genesis::epoch_of(Protocol::THAWS);
+        Self::with_genesis(0, u64::MAX, |genesis| genesis.epoch = epoch, |_| {}).await
+    }
+
     pub async fn with(checkpoint_bytes: u64, adjust: impl Fn(&mut Config)) -> Self {
         Self::with_reserve(0, checkpoint_bytes, adjust).await
     }
@@ -130,10 +139,20 @@ impl Cluster {
         choose: impl Fn(&mut Parameters),
         adjust: impl Fn(&mut Config),
     ) -> Self {
+        let choose = |genesis: &mut Genesis| choose(&mut genesis.parameters);
+        Self::with_genesis(reserve, checkpoint_bytes, choose, adjust).await
+    }
+
+    async fn with_genesis(
+        reserve: u64,
+        checkpoint_bytes: u64,
+        choose: impl Fn(&mut Genesis),
+        adjust: impl Fn(&mut Config),
+    ) -> Self {
         let root = TempDir::new().unwrap();
         let path = root.path().join("network");
         let mut genesis = genesis(&NetworkFolder::state(&path), checkpoint_bytes, reserve);
-        choose(&mut genesis.parameters);
+        choose(&mut genesis);
         let network = Network::new(genesis).unwrap();
         let folder = NetworkFolder {
             network,
@@ -141,6 +160,7 @@ impl Cluster {
         };
         let mut cluster = Self {
             folder,
+            lineups: vec![Lineup::ZERO].into(),
             root,
             ports: Vec::new(),
             running: BTreeMap::new(),
@@ -220,6 +240,15 @@ impl Cluster {
     pub fn reboot(&mut self, ids: &[ValidatorId]) {
         self.kill(ids);
         (ids.iter()).for_each(|&id| fs::remove_file(self.path(id, "witness")).unwrap());
+    }
+
+    /// Puts a stopped validator's `backup` in place of its store, as a snapshot of the disk would. That keeps each file's
+    /// identity, so `home` does not give it away.
+    pub fn roll_back(&self, id: ValidatorId) {
+        let [store, backup] = ["store", "backup"].map(|name| self.path(id, name));
+        fs::rename(store.join("home"), backup.join("home")).ok();
+        fs::remove_dir_all(&store).unwrap();
+        fs::rename(backup, store).unwrap();
     }
 
     /// Kills those of `ids` that run, starts them all, and waits until they vote.

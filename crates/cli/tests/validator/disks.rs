@@ -23,8 +23,7 @@ pub fn back_up(cluster: &Cluster) {
 }
 
 pub fn restore_backup(cluster: &Cluster) {
-    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
-    fs::rename(cluster.path(0, "backup"), cluster.path(0, "store")).unwrap();
+    cluster.roll_back(0);
 }
 
 /// After `harm` to its disk, validator 0 says nothing until all three others have helped it, and then

@@ -41,10 +41,26 @@ async fn a_validator_on_a_slow_clock_is_not_ready_until_that_is_set() {
     eventually("voting", async || cluster.get(0, "/ready").await).await;
 }
 
-/// Z281 and O20.
+/// Z281.
+#[tokio::test]
+async fn validators_that_all_reboot_on_fast_clocks_pay_once_those_are_set() {
+    let mut cluster = Cluster::new().await;
+    let faults = ALL.map(|id| cluster.path(id, "clock-is-an-hour-fast"));
+    cluster.reboot(&ALL);
+    faults.iter().for_each(|it| fs::write(it, "").unwrap());
+    ALL.iter()
+        .for_each(|&id| start_with_faults(&mut cluster, id));
+    for id in ALL {
+        eventually("voting", async || cluster.get(id, "/ready").await).await;
+    }
+    faults.iter().for_each(|it| fs::remove_file(it).unwrap());
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+}
+
+/// O20. Only version 1 of the rules has such fences.
 #[tokio::test]
 async fn validators_whose_fences_are_an_hour_ahead_tell_nobody_that_they_vote() {
-    let mut cluster = Cluster::new().await;
+    let mut cluster = Cluster::in_version_1().await;
     let faults = ALL.map(|id| cluster.path(id, "clock-is-an-hour-fast"));
     cluster.reboot(&ALL);
     faults.iter().for_each(|it| fs::write(it, "").unwrap());

@@ -6,11 +6,11 @@ use crate::{
 };
 use lantern_net::{Acceptor, Frame};
 use lantern_protocol::{
-    Address, Certificate, Entry, InclusionBuilder, Lineup, Nonce, Position, Query, Receipt,
+    Address, Certificate, Entry, InclusionBuilder, Life, Nonce, Position, Query, Receipt,
     Reference, SignedTransfer, Transfer, UndecidedPage, ValidatorId, Verify as _, Vote, decode,
     wire::{
-        ASK_TENURES, Phase, Reply, ReplyFrame, Report, ReportedLock, Request, RequestError,
-        RequestFrame, VoteRefusal,
+        LifeReport, LifeStage, Reply, ReplyFrame, Report, ReportedLock, Request, RequestFrame,
+        Survey, VoteRefusal,
     },
 };
 use std::{fs, process::Command};
@@ -50,7 +50,7 @@ fn decoy(cluster: &Cluster, sequence: u64, nth: u64) -> SignedTransfer {
 }
 
 /// Takes the liar's place. Of every three reports, one has a lock that is too deep and one promises more for ever.
-/// It passes for a build that knows of no tenures, and answers nothing else.
+/// It says that it votes, and answers nothing else.
 fn lie_to_recoveries(cluster: &Cluster) {
     let decoys = |sequence| ReportedLock {
         conflicting: Some(decoy(cluster, sequence, 2)),
@@ -88,8 +88,22 @@ async fn answer_in_turn(socket: TcpStream, reports: [Report; 3]) -> Option<()> {
     loop {
         let RequestFrame { id, request } = decode(&connection.reader.next().await.ok()?).ok()?;
         let reply = match request {
-            Request::Report { .. } => Reply::Report(reports.next()?.into()),
-            Request::Blob(ASK_TENURES) => Reply::Rejected(RequestError::NotKept),
+            Request::Lodge(_) => Reply::Survey(Box::new(Survey {
+                stage: LifeStage::Voting,
+                claim: None,
+                position: Position::default(),
+                is_lodged: true,
+                your_claim: None,
+                your_end: None,
+            })),
+            Request::LifeReport(..) => Reply::LifeReport(Box::new(LifeReport {
+                life: Life::ZERO,
+                stage: LifeStage::Voting,
+                floors: Default::default(),
+                turn: 0,
+                roster: None,
+                page: reports.next()?,
+            })),
             _ => continue,
         };
         let answer = ReplyFrame { id, reply };
@@ -140,17 +154,15 @@ async fn pocket_a_run(cluster: &Cluster) -> Option<Receipt> {
     })
 }
 
-/// Starts `victim`, and has it hear the liar before its honest peers, which are down until then.
+/// Starts `victim`. It hears the liar first, since honest peers report only after their grace.
 async fn recover_amid_lies(cluster: &mut Cluster, victim: ValidatorId) {
     cluster.start(victim, "");
+    let peers: Vec<_> = HONEST.into_iter().filter(|id| *id != victim).collect();
+    cluster.restart(&peers).await;
     eventually("decoys are adopted", async || {
         (cluster.status(victim).await.contested > 0).then_some(())
     })
     .await;
-    assert_eq!(cluster.status(victim).await.phase, Phase::Recovering);
-
-    let peers: Vec<_> = HONEST.into_iter().filter(|id| *id != victim).collect();
-    cluster.restart(&peers).await;
     eventually("voting", async || cluster.get(victim, "/ready").await).await;
 }
 
@@ -160,7 +172,7 @@ async fn list(cluster: &Cluster, id: ValidatorId, account: u8) -> UndecidedPage 
         account: wallet(account).address(),
     };
     match cluster
-        .ask(id, Request::Undecided(query, None, Lineup::ZERO))
+        .ask(id, Request::Undecided(query, None, cluster.lineup()))
         .await
     {
         Some(Reply::Undecided(page)) => page.statement,

@@ -74,11 +74,18 @@ async fn with_one_dark_a_reboot_waits_until_its_operator_speaks() {
     goes_on_doubting(&cluster, 2).await;
 
     cluster.kill(&[0]);
+    back_up(&cluster);
     assert!(cluster.lantern(0, "trust").status.success());
     cluster.restart(&[0]).await;
     cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
     cluster.kill(&[0]);
-    assert_refused(&cluster, "trust", "is not overruled");
+    fs::rename(cluster.path(0, "store"), cluster.path(0, "whole")).unwrap();
+    fs::rename(cluster.path(0, "backup"), cluster.path(0, "store")).unwrap();
+    for command in ["trust", "trust --alone"] {
+        assert_refused(&cluster, command, "is not overruled");
+    }
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    fs::rename(cluster.path(0, "whole"), cluster.path(0, "store")).unwrap();
 
     let mut config = cluster.config(0);
     config.trust_disk = true;
@@ -123,6 +130,7 @@ async fn peers_that_followed_a_copy_still_fetch_what_only_the_whole_disk_has() {
     let [store, whole] = ["store", "whole"].map(|name| cluster.path(0, name));
     fs::rename(&store, &whole).unwrap();
     fs::rename(cluster.path(0, "backup"), &store).unwrap();
+    fs::remove_file(store.join("home")).unwrap();
 
     // With validator 3 away, the copy cannot join.
     cluster.restart(&[1, 2, 3]).await;

@@ -4,9 +4,9 @@ use crate::cluster::{Cluster, eventually, wallet};
 use futures_util::future::join_all;
 use lantern_net::{Connection, Frame};
 use lantern_protocol::{
-    Certificate, Entry, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, Verify as _,
-    Vote, decode,
-    wire::{Reply, ReplyFrame, Request, RequestFrame, VoteRefusal},
+    Certificate, Entry, Lineup, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId,
+    Verify as _, Vote, decode,
+    wire::{Claims, Reply, ReplyFrame, Request, RequestFrame, VoteRefusal},
 };
 use std::{
     ops::Range,
@@ -14,9 +14,14 @@ use std::{
 };
 use tokio::time::timeout;
 
-/// A batch of `transfers`, issued now.
+/// A batch of `transfers`, issued now, for a network on which no seat has left life 0.
 pub fn batch(transfers: &[SignedTransfer]) -> SignedBatch {
-    SignedBatch::new(
+    batch_under(Lineup::ZERO, transfers)
+}
+
+pub fn batch_under(lineup: Lineup, transfers: &[SignedTransfer]) -> SignedBatch {
+    SignedBatch::under(
+        lineup,
         SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
         transfers.to_vec(),
     )
@@ -41,6 +46,26 @@ impl Cluster {
             .collect()
     }
 
+    pub fn lineup(&self) -> Lineup {
+        self.lineups.lock().unwrap().last().unwrap().clone()
+    }
+
+    /// A batch under the newest lineup that it knows.
+    pub fn batch(&self, transfers: &[SignedTransfer]) -> SignedBatch {
+        batch_under(self.lineup(), transfers)
+    }
+
+    fn learn(&self, Claims(claims): &Claims) {
+        let mut lineups = self.lineups.lock().unwrap();
+        let last = lineups.last().unwrap().clone();
+        let life = |seat| {
+            let shown = claims.iter().filter(|claim| claim.signer == seat);
+            shown.fold(last.life(seat), |life, claim| life.max(claim.statement))
+        };
+        let newest = Lineup::new(0, self.folder.network.validators().map(life));
+        lineups.extend((newest != last).then_some(newest));
+    }
+
     pub async fn connect(&self, id: ValidatorId) -> Option<Connection> {
         self.folder.dialer(id, None).connect().await.ok()
     }
@@ -49,14 +74,18 @@ impl Cluster {
     pub async fn send(&self, id: ValidatorId, frame: Frame) -> Option<Reply> {
         let mut connection = self.connect(id).await?;
         connection.writer.write(&[frame]).await.ok()?;
-        let answer: ReplyFrame = decode(&connection.reader.next().await.ok()?).unwrap();
-        Some(
-            answer
+        loop {
+            let answer: ReplyFrame = decode(&connection.reader.next().await.ok()?).unwrap();
+            match answer
                 .verified(&self.folder.network)
                 .unwrap()
                 .into_inner()
-                .reply,
-        )
+                .reply
+            {
+                Reply::Claims(shown) => self.learn(&shown.claims),
+                reply => return Some(reply),
+            }
+        }
     }
 
     pub async fn ask(&self, id: ValidatorId, request: Request) -> Option<Reply> {
@@ -82,15 +111,17 @@ impl Cluster {
         id: ValidatorId,
         transfers: &[SignedTransfer],
     ) -> Vec<VoteRefusal> {
-        eventually("a vote", async || self.vote(id, &batch(transfers)).await)
-            .await
-            .1
+        eventually("a vote", async || {
+            self.vote(id, &self.batch(transfers)).await
+        })
+        .await
+        .1
     }
 
     /// Has `voters` certify `transfers`, and delivers the certificate to them.
     pub async fn pay(&self, voters: &[ValidatorId], transfers: &[SignedTransfer]) {
         let entry = eventually("a certificate", async || {
-            let batch = batch(transfers);
+            let batch = self.batch(transfers);
             let mut votes = Vec::new();
             for &id in voters {
                 votes.push(

@@ -64,8 +64,13 @@ impl Disks {
             .context("copying a store")
     }
 
-    /// Puts that copy in place of the store of `node`, which is dead.
+    /// Puts that copy in place of the store of `node`, which is dead. A snapshot keeps each file's identity, so `home` does not
+    /// give it away.
     pub fn restore(&mut self, node: Node) -> Result<()> {
+        _ = fs::rename(
+            self.files.store(node).join("home"),
+            self.backup(node).join("home"),
+        );
         self.wipe(node)?;
         fs::rename(self.backup(node), self.files.store(node)).context("restoring a store")
     }

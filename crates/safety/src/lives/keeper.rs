@@ -50,10 +50,14 @@ impl Replay {
         self.safety.lives.own.anchors_address = u64::from_le_bytes(*bytes);
     }
 
-    /// Whether this start has the keeper of its life. A founder's first start gets one, if the witness says that it `is_whole`.
+    /// Whether this start has the keeper of its life. A founder's first start gets the row that it was founded with, and no other.
+    /// If there is none it gets any, if the witness says that it `is_whole`.
     pub fn has_its_keeper(&self, is_whole: bool) -> bool {
         match self.safety.lives.own.state.keeper {
-            Keeper::None => is_whole && !self.safety.is_upgraded(),
+            Keeper::None if self.safety.is_upgraded() => false,
+            Keeper::None => (self.founding_row).map_or(is_whole, |claim| {
+                self.safety.present_keeper() == Keeper::Row(self.safety.row_of(claim))
+            }),
             keeper => keeper == self.safety.present_keeper(),
         }
     }

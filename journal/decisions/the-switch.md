@@ -1,0 +1,23 @@
+# The switch: version 2 in real processes
+
+> 2027-01-10, `007034b4`. **Holds.**
+
+[Lineups](lineups.md) ran only in the simulator. This is step 7 of their build order: what a process and its operator needed, and what real runs showed.
+
+## Choices
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| When does a store become version 7? | When version 2 opens, just before its first record | At the first start of this build, as for earlier formats. 0.2.0 reads only 6, so nobody could have gone back a release during the rolling upgrade, though nothing new was written yet |
+| How does a command know the version, with no ledger? | From the genesis, `rosters.json`, or that label | Reading the log's rosters decodes all since the checkpoint, which is gigabytes at full load. The price: a lost disk, with a changed anchor and a folder that lacks the roster, is refused, and told to fetch it |
+| Who makes the anchor's table? | The validator, if it is missing | `anchor setup` first. A missing table once meant a wrong one, and so a second anchor. Now an empty row vouches for nothing, and costs a new life |
+| When is a copy marked as at home? | Once it votes, durably | When it took the row. A crash just after that lost the need to jump |
+| May `trust` overrule the witness? | Unless that shows the store to be old | Never, as before. But a whole store now doubts too, after a twin's claim or a change of anchor, and beside `f` dark it had no way out |
+| Where does `lantern status` get a life? | From the gateway's lineup, as text | From the feed's incarnation. A seat that leaves life 0 keeps its feed, and a life can pass 2⁵³ |
+| A caller on wire 5, once the zero lineup is closed | It is told `Invalid(Version)`, and the validator counts and logs it | `Fenced` says to issue a new batch, which would never help |
+
+## What the real tests found
+
+- **An anchored founder doubted after a reboot.** Keepers gave a founder its life only on the witness's word, so three of four that were founded with anchors, and rebooted, waited for the fourth. Taking the row's word as well would let a store that dropped its anchor, and a clone that kept it, share life 0.
+  So a founder with an anchor gets life 0 from that row alone. The simulator had missed it, since its founders always have the word.
+- **`home` made old tests weaker.** Each rolled a disk back by copying files, which every store now notices. They keep `home` now, as a snapshot would.
