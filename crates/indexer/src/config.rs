@@ -9,7 +9,7 @@ use std::{net::SocketAddr, path::PathBuf};
 pub enum Database {
     /// In a SQLite file in this folder, which is made if it is missing.
     Sqlite(PathBuf),
-    /// On these ClickHouse servers, each given as `http://USER:PASSWORD@HOST:8123/DATABASE`. Each is one shard.
+    /// On these ClickHouse servers, each given as `https://USER:PASSWORD@HOST:8443/DATABASE`. Each is one shard.
     /// More may be added later, but none may be left out. One that ends in `#cold` takes no new transfers.
     ClickHouse(Vec<String>),
 }

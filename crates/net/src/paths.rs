@@ -9,7 +9,7 @@ pub enum NotAPath {
     #[error("it is empty, or has a space or a quotation mark at one end")]
     Padded,
     #[error(
-        "nothing expands `~` or a variable here, so write the whole path. If that really is its name, begin it with ./"
+        "nothing expands `~`, a variable or a placeholder here, so write the whole path. If that really is its name, begin it with ./ or /./"
     )]
     Unexpanded,
     #[error(
@@ -19,18 +19,23 @@ pub enum NotAPath {
 }
 
 impl NotAPath {
-    /// Judges the place where a program keeps data. Whatever begins with `/` or `./` is a path.
+    /// Judges the place where a program keeps data. Whatever begins with `./` or `/./` is a path.
     pub fn check(path: &Path) -> Result<(), Self> {
         let text = path.to_string_lossy();
         let is_padding = |it: char| it.is_whitespace() || it == '"' || it == '\'';
         let first = text.split('/').next().unwrap_or_default();
-        if first.is_empty() != text.is_empty() || first == "." {
+        // Every language of templates begins with a sign, so only what names begin with is allowed.
+        let begins_name = |it: char| it.is_alphanumeric() || "./_:".contains(it);
+        if first == "." || text.starts_with("/./") {
             Ok(())
         } else if text.is_empty() || text.trim_matches(is_padding) != text {
             Err(Self::Padded)
-        } else if first.starts_with(['~', '$', '%']) || text.contains("${") {
+        } else if !text.starts_with(begins_name)
+            || text.starts_with("__")
+            || text.contains(['$', '{', '}', '<', '>', '`'])
+        {
             Err(Self::Unexpanded)
-        } else if first.contains([':', '=', '@']) || text.contains("://") {
+        } else if first.contains([':', '=', '@']) || (!first.is_empty() && text.contains("://")) {
             Err(Self::Address)
         } else {
             Ok(())
@@ -52,7 +57,7 @@ pub fn resolve_paths<'a>(
     Ok(())
 }
 
-/// Bugs Z3104 and Z3110.
+/// Bugs Z3104, Z3110 and Z4023.
 #[test]
 fn only_a_plain_path_passes_and_any_name_can_be_written_as_one() {
     use NotAPath::*;
@@ -61,6 +66,16 @@ fn only_a_plain_path_passes_and_any_name_can_be_written_as_one() {
         (
             Unexpanded,
             &["~", "~/store", "~me/a", "$HOME/a", "a/${B}", "%APPDATA%"],
+        ),
+        (
+            Unexpanded,
+            &[
+                "{{ db }}", "<DB>", "[[db]]", "((db))", "#{db}", "@DB@", "__DB__", "!db", "`db`",
+            ],
+        ),
+        (
+            Unexpanded,
+            &["/var/{{ shop }}/a", "/var/$SHOP", "shop-{0}.db"],
         ),
         (
             Address,
@@ -105,6 +120,9 @@ fn only_a_plain_path_passes_and_any_name_can_be_written_as_one() {
         "/a:b/~",
         "runs/12:30",
         "a~",
+        "_build/report (1).csv",
+        "/./var/$a",
+        "données",
     ] {
         assert_eq!(NotAPath::check(text.as_ref()), Ok(()), "{text}");
     }

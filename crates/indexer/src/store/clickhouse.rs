@@ -116,8 +116,8 @@ impl ClickHouse {
     ) -> Result<(Self, Label)> {
         let mut known = Vec::new();
         let mut new = Vec::new();
-        for url in urls {
-            let shard = Shard::new(url)?;
+        let listed: Result<Vec<_>> = urls.iter().map(|url| Shard::new(url)).collect();
+        for shard in listed? {
             tables::create(&shard).await?;
             match note(&shard, PLACE_NOTE).await? {
                 Some(place) => {

@@ -2,6 +2,7 @@
 
 use super::block::Columns;
 use crate::store::{LONGEST_QUERY, Result, StoreError};
+use lantern_client::UrlKind;
 use reqwest::{RequestBuilder, Url};
 use std::{fmt::Display, time::Duration};
 
@@ -32,7 +33,7 @@ pub struct Shard {
 impl Shard {
     pub fn new(url: &str) -> Result<Self> {
         let malformed = || {
-            let form = "http://USER:PASSWORD@HOST:8123/DATABASE[#cold], where DATABASE is letters, digits and _";
+            let form = "https://USER:PASSWORD@HOST:8443/DATABASE[#cold], where DATABASE is letters, digits and _";
             StoreError::Unusable(format!("a ClickHouse URL has the form {form}"))
         };
         let mut url = Url::parse(url).map_err(|_| malformed())?;
@@ -52,20 +53,26 @@ impl Shard {
         }
         url.set_path("/");
 
-        let mut http = reqwest::Client::builder()
-            .no_proxy()
+        let (name, kind) = (
+            url.origin().ascii_serialization(),
+            UrlKind::of(url.as_str()),
+        );
+        let has_password =
+            url.password().is_some() || url.query_pairs().any(|(key, _)| key == "password");
+        if has_password && !kind.is_private() {
+            return Err(StoreError::Unusable(format!(
+                "the password for {name} would cross the network in the clear. Use https://, or a tunnel on loopback"
+            )));
+        }
+        let http = (kind.client().no_proxy())
             .timeout(TIMEOUT)
             .pool_idle_timeout(IDLE);
-        if url.scheme() == "http" {
-            // Loading the system's roots is slow, and fails where there are none.
-            http = http.tls_certs_only([]);
-        }
 
         Ok(Self {
             http: http
                 .build()
                 .map_err(|error| StoreError::Unusable(error.to_string()))?,
-            name: url.origin().ascii_serialization(),
+            name,
             url,
             database,
             is_cold,
@@ -210,4 +217,24 @@ pub fn took_too_long(error: &StoreError) -> bool {
 /// Only the innermost cause of a failed request says anything useful.
 fn innermost(error: &dyn std::error::Error) -> String {
     error.source().map_or_else(|| error.to_string(), innermost)
+}
+
+/// Z4220. It sends nothing.
+#[test]
+fn a_password_goes_over_plain_http_only_to_loopback() {
+    for url in [
+        "http://me:secret@db.example:8123/a",
+        "HTTP://:secret@192.0.2.1",
+        "http://db.example/?user=me&password=secret",
+    ] {
+        let refusal = Shard::new(url).err().expect(url).to_string();
+        assert!(refusal.contains("https://") && !refusal.contains("secret"));
+    }
+    for url in [
+        "http://me:secret@127.0.0.1",
+        "http://me:secret@localhost",
+        "http://me@db.example",
+    ] {
+        assert!(Shard::new(url).is_ok(), "{url}");
+    }
 }
