@@ -10,7 +10,7 @@ pub fn lineup() -> Lineup {
     )
 }
 
-pub fn requests() -> [Request; 8] {
+pub fn requests() -> [Request; 9] {
     let transfers = (0..3).map(|leaf| batch().get(leaf)).collect();
     let batch = SignedBatch::under(lineup(), 7, transfers).expect("these are runs");
     let cut = Cut {
@@ -32,6 +32,7 @@ pub fn requests() -> [Request; 8] {
             lineup: lineup(),
         }),
         Request::Undecided(query(), None, lineup()),
+        Request::UndecidedOrBlocked(query(), None, lineup()),
         Request::Propose(signed(3, cut)),
         Request::Endorse(signed(
             3,
@@ -51,13 +52,20 @@ pub fn requests() -> [Request; 8] {
     ]
 }
 
-pub fn replies() -> [Reply; 4] {
+pub fn replies() -> [Reply; 5] {
     let (lineup, committee, root) = (lineup().id(), 1, Digest::default());
     [
         Reply::Undecided(signed(
             1,
             UndecidedPage {
                 lineup,
+                ..undecided().statement
+            },
+        )),
+        Reply::Undecided(signed(
+            1,
+            UndecidedPage {
+                blocked: Some(vec![undecided().statement.transfers[0].proof.second]),
                 ..undecided().statement
             },
         )),

@@ -228,6 +228,7 @@ pub fn undecided() -> Signed<UndecidedPage> {
             transfers,
             more: false,
             unlisted: 0,
+            blocked: None,
             lineup: LineupId::ZERO,
         },
     )
@@ -740,7 +741,8 @@ pub fn json() -> Vec<Vec<u8>> {
         json!({"verified": false, "address": address, "contested": true, "lanes": [lane], "locks": [opening(1, 1, 4)]}),
         json!(UndecidedQuery {
             query: query(),
-            after: Some(proof().slot())
+            after: Some(proof().slot()),
+            blocked: true
         }),
         json!({"verified": false, "address": address, "exists": true, "next": 1, "balance": "5", "pending": pending}),
         json!({"code": "conflict", "status": 409, "title": "", "detail": "", "next": "", "retry": false, "proof": proof()}),

@@ -181,7 +181,7 @@ fn requests_keep_their_bytes() {
     let compact = frames.map(|frame| decode::<RequestFrame>(&frame).unwrap().request);
     let padding = Request::Padding(vec![0; 3]);
 
-    let name = names!(Request: Claims Lodge LifeReport WantBallot Coverage Compact ShortKey Shorten MayWait
+    let name = names!(Request: Claims Lodge LifeReport WantBallot UndecidedOrBlocked Coverage Compact ShortKey Shorten MayWait
         AwaitParts Unseen
         Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"

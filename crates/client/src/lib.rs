@@ -15,7 +15,7 @@ mod webhook;
 
 pub use amount::{AmountError, format_amount, format_money, parse_amount};
 pub use client::{
-    Client, Counted, History, HistoryPage, Paid, Payments, Rows, SilenceLimited, Totals,
+    Client, Counted, History, HistoryPage, Paid, Payments, Rows, SilenceLimited, Skipped, Totals,
     UndecidedList, gateway_rank,
 };
 pub use error::{Error, Hint};

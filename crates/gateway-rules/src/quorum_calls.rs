@@ -122,8 +122,11 @@ impl QuorumCalls {
         ticket: Ticket,
         query: UndecidedQuery,
     ) {
-        let request =
-            Request::Undecided(query.query, query.after, context.lineups.current().clone());
+        let lineup = context.lineups.current().clone();
+        let mut request = Request::UndecidedOrBlocked(query.query, query.after, lineup.clone());
+        if !query.blocked || able(context, &request).count() < context.network.quorum() {
+            request = Request::Undecided(query.query, query.after, lineup);
+        }
         let mut unattended = self
             .open
             .iter_mut()
@@ -393,8 +396,10 @@ impl QuorumCalls {
                 .take_if(|(_, since)| now >= *since + tuning::CALLER_TIMEOUT)
             {
                 context.answer(ticket, Err(Code::Unavailable.into()));
-                if !matches!(call.request, Request::Undecided(..))
-                    || unattended == tuning::MAX_UNATTENDED
+                if !matches!(
+                    call.request,
+                    Request::Undecided(..) | Request::UndecidedOrBlocked(..)
+                ) || unattended == tuning::MAX_UNATTENDED
                 {
                     return false;
                 }
@@ -486,7 +491,9 @@ fn subject(request: &Request) -> Option<Subject> {
         Request::AccountInfo(account) | Request::Lanes(account) => {
             Some((Kind::Information, *account))
         }
-        Request::Undecided(query, ..) => Some((Kind::Undecided, query.account)),
+        Request::Undecided(query, ..) | Request::UndecidedOrBlocked(query, ..) => {
+            Some((Kind::Undecided, query.account))
+        }
         _ => None,
     }
 }
@@ -589,8 +596,14 @@ impl QuorumCall {
             (Request::Credits(query), Reply::Credits(page)) => {
                 page.signer == from && page.statement.answers(query)
             }
-            (Request::Undecided(query, after, lineup), Reply::Undecided(page)) => {
+            (
+                Request::Undecided(query, after, lineup)
+                | Request::UndecidedOrBlocked(query, after, lineup),
+                Reply::Undecided(page),
+            ) => {
                 page.signer == from
+                    && page.statement.blocked.is_some()
+                        == matches!(self.request, Request::UndecidedOrBlocked(..))
                     && page.statement.query == *query
                     && page.statement.after == *after
                     && page.statement.lineup == lineup.id()
@@ -714,7 +727,15 @@ impl QuorumCall {
                     Reply::Undecided(page) => Some(page),
                     _ => None,
                 });
-                Some(Response::Undecided(pages.cloned().collect()))
+                // A payee holds invoices for as long as it has no quorum of whole lists, and one liar must not bring that about.
+                let whole = pages
+                    .clone()
+                    .filter(|it| !it.statement.more && it.statement.unlisted == 0);
+                let is_enough = matches!(self.request, Request::Undecided(..))
+                    || whole.count() >= quorum
+                    || has_retried
+                    || able(context, &self.request).all(|peer| self.replies.contains_key(&peer));
+                is_enough.then(|| Response::Undecided(pages.cloned().collect()))
             }
         }
     }

@@ -197,6 +197,9 @@ pub struct UndecidedQuery {
     pub query: Query,
     /// The page starts after this slot.
     pub after: Option<Slot>,
+    /// Whether to list the transfers that an opening may block, too. While validators are being upgraded, they may not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub blocked: bool,
 }
 
 /// One event of a payment feed. A payment may come more than once, so keep the slots already seen.

@@ -176,15 +176,16 @@ impl Validator {
             Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
             Request::AwaitParts(parts) => self.reads.on_parts(to, parts),
             Request::Credits(query) => self.reads.on_credits(replica, net, to, &query)?,
-            Request::Undecided(query, after, lineup) => {
+            Request::Undecided(query, after, ref lineup)
+            | Request::UndecidedOrBlocked(query, after, ref lineup) => {
+                let blocked = matches!(request, Request::UndecidedOrBlocked(..));
                 let read = Read {
                     queries: vec![query],
-                    lineup,
+                    lineup: lineup.clone(),
                 };
                 check_read(replica, &self.reads, to, &read)?;
                 let round = net.await_round(replica);
-                self.reads
-                    .on_read(now, to, read, Wanted::List(after), round)?;
+                (self.reads).on_read(now, to, read, Wanted::List(after, blocked), round)?;
             }
 
             // What this validator holds.

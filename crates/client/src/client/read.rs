@@ -107,6 +107,17 @@ impl Client {
         account: Address,
         after: Option<Slot>,
     ) -> Result<UndecidedList, Error> {
+        let pages = self.undecided_pages(account, after, false).await?;
+        Ok(self.merge(&pages))
+    }
+
+    /// The pages of at least a quorum. What they list is yet to be checked.
+    pub(super) async fn undecided_pages(
+        &self,
+        account: Address,
+        after: Option<Slot>,
+        blocked: bool,
+    ) -> Result<Vec<UndecidedPage>, Error> {
         // One nonce for all attempts, as for a read.
         let asked = UndecidedQuery {
             query: Query {
@@ -114,13 +125,18 @@ impl Client {
                 account,
             },
             after,
+            blocked,
         };
         let attempt = |gateway: Gateway| async move {
             let pages: Vec<Signed<UndecidedPage>> =
                 gateway.post("/v1/reads/undecided", &asked).await?;
             UndecidedPage::verify_quorum(&self.network, &pages).map_err(|it| gateway.lied(it))?;
-            self.merge(&asked, &pages)
-                .ok_or_else(|| gateway.lied("it answers another question"))
+            let pages = Vec::from_iter(pages.into_iter().map(|it| it.statement));
+            let answers = |page: &UndecidedPage| (page.query, page.after) == (asked.query, after);
+            match pages.iter().all(answers) {
+                true => Ok(pages),
+                false => Err(gateway.lied("it answers another question")),
+            }
         };
         self.race(self.hedge, attempt)
             .await
@@ -128,33 +144,19 @@ impl Client {
     }
 
     /// The union of a quorum's verified pages, as far as all of them reach.
-    fn merge(
-        &self,
-        asked: &UndecidedQuery,
-        pages: &[Signed<UndecidedPage>],
-    ) -> Option<UndecidedList> {
-        let answers = |page: &Signed<UndecidedPage>| {
-            (page.statement.query, page.statement.after) == (asked.query, asked.after)
-        };
-        if !pages.iter().all(answers) {
-            return None;
-        }
-
+    fn merge(&self, pages: &[UndecidedPage]) -> UndecidedList {
         let mut union = BTreeMap::new();
         let mut ends = Vec::new();
-        for Signed {
-            statement: page, ..
-        } in pages
-        {
+        for page in pages {
             let mut last = None;
             for item in page.transfers.iter().take(UndecidedPage::LIMIT) {
                 let transfer = item.transfer.transfer;
                 let key = (transfer.slot(), transfer.id());
-                let belongs = [transfer.sender, transfer.recipient].contains(&asked.query.account)
-                    && Some(transfer.slot()) > asked.after;
                 // A Byzantine validator may list transfers that are forged or irrelevant. Those are
                 // dropped, and the rest of its page still counts.
-                if belongs && (union.contains_key(&key) || item.verify(&self.network).is_ok()) {
+                if page.is_about(&transfer)
+                    && (union.contains_key(&key) || item.verify(&self.network).is_ok())
+                {
                     union.entry(key).or_insert(*item);
                     last = Some(transfer.slot());
                 }
@@ -166,12 +168,11 @@ impl Client {
         let reached = union
             .into_iter()
             .filter(|((slot, _), _)| after.is_none_or(|end| *slot <= end));
-        let unlisted = pages.iter().map(|page| page.statement.unlisted).max()?;
-        Some(UndecidedList {
+        UndecidedList {
             transfers: reached.map(|(_, item)| item).collect(),
             after,
-            unlisted,
-        })
+            unlisted: pages.iter().fold(0, |most, page| page.unlisted.max(most)),
+        }
     }
 
     /// What a gateway says of `account`, which is quicker than a read. **Its balance and sequence

@@ -315,7 +315,11 @@ impl Play {
         let call = match self.dice.below(5) {
             0 => Call::Receipt(slot),
             1 => Call::AccountInfo(slot.sender),
-            2 => Call::Undecided(UndecidedQuery { query, after: None }),
+            2 => Call::Undecided(UndecidedQuery {
+                query,
+                after: None,
+                blocked: false,
+            }),
             _ => Call::Read(query),
         };
         let (client, ticket) = (self.dice.below(3), self.tickets);

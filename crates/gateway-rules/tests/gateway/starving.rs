@@ -607,7 +607,11 @@ fn a_flood_of_long_lists_holds_up_no_short_account_information() {
                 nonce: Nonce(u128::from(step).to_le_bytes()),
                 account: wallet(step % accounts).address(),
             };
-            let list = Call::Undecided(UndecidedQuery { query, after: None });
+            let list = Call::Undecided(UndecidedQuery {
+                query,
+                after: None,
+                blocked: false,
+            });
             ask(&mut world, attacker, 10 * step, list);
             world.run(10);
             if step % 100 == 50 {

@@ -24,6 +24,7 @@ impl Request {
         match self {
             _ if self.names_a_lineup() => 6,
             Self::Claims(..) | Self::Lodge(_) | Self::LifeReport(..) | Self::WantBallot(..) => 6,
+            Self::UndecidedOrBlocked(..) => 6,
             _ => super::VERSIONS.writes,
         }
     }
@@ -34,7 +35,9 @@ impl Request {
             Self::Vote(signed) | Self::Finish(signed) => !signed.lineup.is_zero(),
             Self::Read(read) => !read.lineup.is_zero(),
             Self::LaneRead(read) => !read.lineup.is_zero(),
-            Self::Undecided(.., lineup) | Self::Receipt(_, lineup) => !lineup.is_zero(),
+            Self::Undecided(.., lineup)
+            | Self::UndecidedOrBlocked(.., lineup)
+            | Self::Receipt(_, lineup) => !lineup.is_zero(),
             Self::Propose(cut) => !cut.statement.lineup.is_zero(),
             Self::Endorse(claim) => !claim.statement.lineup.is_zero(),
             Self::Ballot(ballot) => !ballot.statement.lineup.is_zero(),
@@ -78,6 +81,7 @@ impl Request {
             | Self::AwaitBarriers(_)
             | Self::AwaitParts(_)
             | Self::Undecided(..)
+            | Self::UndecidedOrBlocked(..)
             | Self::Credits(_)
             | Self::Receipt(..)
             | Self::AccountInfo(_)

@@ -246,6 +246,7 @@ const REQUESTS: &[Sample<Request>] = &[
         })
     },
     |_| Request::Undecided(reads::query(), None, Lineup::ZERO),
+    |_| Request::UndecidedOrBlocked(reads::query(), None, Lineup::ZERO),
     |_| Request::Payments {
         accounts: vec![address(CAROL)],
         from: START,
@@ -445,6 +446,7 @@ const REPLIES: &[Sample<Reply>] = &[
             transfers,
             more: false,
             unlisted: 0,
+            blocked: Some(vec![forger.transfer(ALICE, 2, 1)]),
             lineup: LineupId::ZERO,
         };
         Reply::Undecided(forger.statement(0, page))
@@ -588,6 +590,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::Lanes(_)
         | Request::Unseen(_)
         | Request::Undecided(..)
+        | Request::UndecidedOrBlocked(..)
         | Request::Credits(_)
         | Request::Payments { .. }
         | Request::Notices { .. }
@@ -638,7 +641,9 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::RosterReport(report, latest) => {
             signatures_in_reply(&Reply::Report(report.clone())) + signatures_in_roster(latest)
         }
-        Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
+        Reply::Undecided(page) => {
+            1 + 2 * page.statement.transfers.len() + page.statement.listed().count()
+        }
         Reply::Notices(_) | Reply::Timing(_) | Reply::Spell(_) => 0,
         Reply::Payments(page) => page
             .bundles

@@ -171,6 +171,7 @@ pub fn pages() -> Vec<Signed<UndecidedPage>> {
             transfers,
             more,
             unlisted: 0,
+            blocked: None,
             lineup: LineupId::ZERO,
         };
         Signed::new(&network(), signer, &validator(signer), page)

@@ -61,6 +61,7 @@ impl Lie for LiesInReads {
                 *page = mouth.sign(UndecidedPage {
                     transfers: Vec::new(),
                     more,
+                    blocked: page.statement.blocked.as_ref().map(|_| Vec::new()),
                     ..page.statement
                 });
             }

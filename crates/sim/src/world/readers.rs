@@ -183,7 +183,11 @@ impl Readers {
                 scene,
                 HONEST,
                 ticket,
-                Call::Undecided(UndecidedQuery { query, after: None }),
+                Call::Undecided(UndecidedQuery {
+                    query,
+                    after: None,
+                    blocked: true,
+                }),
             );
         }
     }
@@ -240,16 +244,15 @@ fn judge_list(scene: &mut Scene, pages: &[Signed<UndecidedPage>], pocketed: &[Tr
         .iter()
         .filter(|page| scene.plan.honest.contains(&page.signer));
     // Only a hoarder signs the three transfers for one slot that can make a validator forget one. Nor is a transfer
-    // listed if an opening blocks it.
-    let unlisted = honest
-        .clone()
-        .map(|page| page.statement.unlisted)
-        .max()
-        .filter(|_| scene.plan.hoarders > 0 || scene.has_lanes);
-    let listed: Vec<_> = honest
-        .flat_map(|page| &page.statement.transfers)
-        .map(|item| item.transfer.transfer)
-        .collect();
+    // that an opening blocks listed by a gateway that cannot ask for those.
+    let may_lack = |page: &UndecidedPage| {
+        scene.plan.hoarders > 0 || (scene.has_lanes && page.blocked.is_none())
+    };
+    let honest = honest.map(|page| &page.statement);
+    let unlisted = (honest.clone().filter(|page| may_lack(page)))
+        .map(|page| page.unlisted)
+        .max();
+    let listed = Vec::from_iter(honest.flat_map(UndecidedPage::listed).map(|it| it.transfer));
 
     for transfer in pocketed {
         if listed.contains(transfer) {

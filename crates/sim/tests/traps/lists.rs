@@ -3,7 +3,7 @@
 use super::*;
 use lantern_gateway_rules::{Call, Effect, Gateway, Input, Response, Settings};
 use lantern_protocol::{
-    Nonce, Query,
+    Nonce, Query, Signed, UndecidedPage,
     api::UndecidedQuery,
     wire::{Reply, ReplyFrame, Request},
 };
@@ -87,6 +87,7 @@ fn a_list_arrives_though_it_waits_twelve_seconds_in_the_validators_queues() {
             let call = Call::Undecided(UndecidedQuery {
                 query: query(&cluster, SHOP),
                 after: None,
+                blocked: false,
             });
             gateway.handle(
                 cluster.time(client),
@@ -154,5 +155,91 @@ fn lists_that_a_gateway_passes_on_take_none_of_its_reads() {
     assert_eq!(
         cluster.read(ALICE, HONEST).map(|balance| balance.amount),
         Some(100)
+    );
+}
+
+/// U15. More senders than a page holds each block a payment with an opening. A liar answers first, with an endless list.
+#[test]
+fn blocked_payments_are_listed_in_pages_and_a_liars_list_takes_no_honest_ones_place() {
+    const SENDERS: std::ops::Range<usize> = 4..74;
+    let parameters = Parameters {
+        reserve: 5,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[100; SENDERS.end], parameters));
+    let founding = cluster.founding.clone();
+    let mut wanted = BTreeSet::new();
+    cluster.crash(LIAR);
+    for sender in SENDERS {
+        let paid = founding.transfer(sender, 0, SHOP, 30);
+        let opening = founding.opening(sender, 1, 5);
+        cluster.vote(2, &cluster.batch(&[opening])).unwrap();
+        pocket(&mut cluster, &[paid], &[0, 1]);
+        wanted.insert(paid.transfer.slot());
+    }
+    cluster.run(5_000);
+
+    let (client, query) = (cluster.client(), query(&cluster, SHOP));
+    let mut gateway = Gateway::new(founding.network.clone(), Settings::default(), 1);
+    let mut list = |after| {
+        let call = Call::Undecided(UndecidedQuery {
+            query,
+            after,
+            blocked: true,
+        });
+        gateway.handle(
+            cluster.time(client),
+            Input::Call {
+                client: 1,
+                ticket: 1,
+                call,
+            },
+        );
+        loop {
+            match gateway.poll().expect("the call has ended") {
+                Effect::Send { ask, .. }
+                    if matches!(ask.request, Request::UndecidedOrBlocked(..)) =>
+                {
+                    let answer = |id| match cluster.ask(id, ask.request.clone()) {
+                        Some(Reply::Undecided(page)) => page,
+                        other => panic!("{other:?}"),
+                    };
+                    let honest = [2, 0, 1].map(answer);
+                    let endless = UndecidedPage {
+                        more: true,
+                        ..honest[0].statement.clone()
+                    };
+                    let lie = Signed::new(
+                        &founding.network,
+                        LIAR,
+                        &founding.keys[usize::from(LIAR)],
+                        endless,
+                    );
+                    for page in [lie].into_iter().chain(honest) {
+                        let (from, reply) = (page.signer, Reply::Undecided(page));
+                        let frame = ReplyFrame { id: ask.id, reply }.verified(&founding.network);
+                        gateway.handle(cluster.time(client), Input::Reply(from, frame.unwrap()));
+                    }
+                }
+                Effect::Answered {
+                    result: Ok(Response::Undecided(pages)),
+                    ..
+                } => {
+                    assert_eq!(pages.len(), 4);
+                    return pages[0].statement.clone();
+                }
+                _ => {}
+            }
+        }
+    };
+    let slots = |page: &UndecidedPage| Vec::from_iter(page.listed().map(|it| it.transfer.slot()));
+    let first = list(None);
+    let second = list(slots(&first).pop());
+    assert_eq!([slots(&first).len(), slots(&second).len()], [64, 6]);
+    assert_eq!([first.more, second.more], [true, false]);
+    assert_eq!([first.unlisted, second.unlisted], [0, 0]);
+    assert_eq!(
+        [slots(&first), slots(&second)].concat(),
+        Vec::from_iter(wanted)
     );
 }

@@ -20,6 +20,7 @@ pub(crate) fn lineup_of(request: &Request) -> Option<Lineup> {
         Request::LaneRead(read) => Some(read.lineup.clone()),
         Request::Shorten(_, Occasion::Dated(_)) => Some(Lineup::ZERO),
         Request::Undecided(.., lineup)
+        | Request::UndecidedOrBlocked(.., lineup)
         | Request::Receipt(_, lineup)
         | Request::Shorten(_, Occasion::Lineup(lineup))
         | Request::WantBallot(_, lineup) => Some(lineup.clone()),

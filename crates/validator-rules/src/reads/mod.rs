@@ -78,8 +78,8 @@ enum RoundOne {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Wanted {
     ReadBarrier,
-    /// The first query's undecided transfers, after this slot.
-    List(Option<Slot>),
+    /// The first query's undecided transfers, after this slot, and whether the blocked ones too.
+    List(Option<Slot>, bool),
 }
 
 /// One read that is under way.
@@ -382,7 +382,7 @@ impl Reading {
         match &mut self.round_one {
             RoundOne::Anchoring(_) | RoundOne::Arrived | RoundOne::Replied => return,
             RoundOne::Waiting(pass, accounts) => {
-                let is_list = matches!(self.wanted, Wanted::List(_));
+                let is_list = matches!(self.wanted, Wanted::List(..));
                 while let Some(&account) = accounts.last() {
                     let Some(Waited { has_skipped }) = waits.wait(replica, *pass, account, is_list)
                     else {
@@ -400,7 +400,7 @@ impl Reading {
         self.round_one = RoundOne::Replied;
         match self.wanted {
             Wanted::ReadBarrier => self.send_barrier(replica, net, direct),
-            Wanted::List(after) => self.send_list(replica, net, after),
+            Wanted::List(after, blocked) => self.send_list(replica, net, after, blocked),
         }
     }
 
@@ -460,12 +460,16 @@ impl Reading {
         }
     }
 
-    fn send_list(&self, replica: &Replica, net: &mut Net, after: Option<Slot>) {
+    fn send_list(&self, replica: &Replica, net: &mut Net, after: Option<Slot>, blocked: bool) {
         let (query, lineup) = (self.read.queries[0], self.read.lineup.id());
-        let page = undecided::page(replica, query, after, lineup, self.arrived_at);
+        let page = undecided::page(replica, query, after, lineup, self.arrived_at, blocked);
 
         // Each transfer comes with the two of its proof.
-        match net.charge_for_answer(replica, self.to.source, 3 * page.transfers.len()) {
+        match net.charge_for_answer(
+            replica,
+            self.to.source,
+            2 * page.transfers.len() + page.listed().count(),
+        ) {
             Ok(()) => {
                 let page = replica.safety().sign_claim(page);
                 net.reply_pending(replica, self.to, page.map(Reply::Undecided));

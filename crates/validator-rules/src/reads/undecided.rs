@@ -9,7 +9,8 @@
 //! The honest voter may also have lost its disk, and kept only two of a slot's many transfers. Until that slot settles
 //! it cannot tell whom the certified one pays. So it tells every reader how large a transfer its list may lack.
 //!
-//! A lock that an opening holds up has no proof to be listed with. Those are added up, and reported in the same way.
+//! A lock that an opening holds up has no proof to be listed with. Those are listed apart for a reader that asks. For any
+//! other they are added up, and reported in the same way.
 
 use crate::replica::{Contest, Replica, candidates};
 use lantern_protocol::{
@@ -27,6 +28,7 @@ pub(super) fn page(
     after: Option<Slot>,
     lineup: LineupId,
     since: Instant,
+    lists_blocked: bool,
 ) -> UndecidedPage {
     let account = query.account;
     let sent_by = |sender: Lane| {
@@ -57,40 +59,72 @@ pub(super) fn page(
         transfers.extend(others.flat_map(sent_by).take(LIMIT + 1));
     }
 
+    let mut blocked = Vec::new();
+    if lists_blocked {
+        let is_listed = |SignedTransfer { transfer, .. }: &SignedTransfer| {
+            [transfer.sender, transfer.recipient].contains(&account)
+                && Some(transfer.slot()) > after
+        };
+        let own = own_blocked(replica, account).flat_map(candidates);
+        blocked.extend(own.filter(is_listed).take(LIMIT + 1));
+        let others = blocked_payers(replica, account, first_sender).flat_map(candidates);
+        blocked.extend(others.filter(is_listed).take(LIMIT + 1));
+    }
+
     // Conflicting transfers share a slot, and a page ends only between slots.
     let slot = |undecided: &Undecided| undecided.transfer.transfer.slot();
     transfers.sort_by_key(slot);
-    let first_left_out = transfers.get(LIMIT).map(slot);
-    if let Some(left_out) = first_left_out {
+    blocked.sort_by_key(|it| it.transfer.slot());
+    let mut slots = Vec::from_iter(transfers.iter().map(slot));
+    slots.extend(blocked.iter().map(|it| it.transfer.slot()));
+    slots.sort();
+    let first_left_out = slots.get(LIMIT);
+    if let Some(&left_out) = first_left_out {
         transfers.retain(|undecided| slot(undecided) < left_out);
+        blocked.retain(|it| it.transfer.slot() < left_out);
     }
 
+    let mut unlisted = replica.largest_dropped_amount();
+    if !lists_blocked {
+        unlisted = unlisted.max(blocked_sum(replica, account));
+    }
     UndecidedPage {
         lineup,
         query,
         after,
         transfers,
         more: first_left_out.is_some(),
-        unlisted: replica
-            .largest_dropped_amount()
-            .max(blocked_sum(replica, account)),
+        unlisted,
+        blocked: lists_blocked.then_some(blocked),
     }
 }
 
-/// The sum of the blocked locks from or to `account`. If they are too many to add up, it is the whole supply.
-fn blocked_sum(replica: &Replica, account: Address) -> u64 {
-    let (locks, overdue) = (replica.safety().locks(), replica.overdue());
+/// The locks of each blocked lane of `account`.
+fn own_blocked(replica: &Replica, account: Address) -> impl Iterator<Item = &Locked> {
     let is_blocked = |locked: &&Locked| {
         let lane = locked.sender();
         let is_opening = locked.get(lane.first()).is_some() && lane.number > 0;
         replica.contest(&lane) == Contest::Blocked
-            || (overdue.contest(&lane) == Contest::Blocked && !is_opening)
+            || (replica.overdue().contest(&lane) == Contest::Blocked && !is_opening)
     };
-    let payers = overdue.paying(account, Contest::Blocked, Lane::default());
-    let others = payers.filter(|payer| payer.owner != account);
-    let locked = (locks.of_account(account).filter(is_blocked))
-        .chain(others.filter_map(|payer| locks.of(&payer)));
+    (replica.safety().locks().of_account(account)).filter(is_blocked)
+}
 
+/// Those of each other blocked lane that may pay it, in order `from` one.
+fn blocked_payers(
+    replica: &Replica,
+    account: Address,
+    from: Lane,
+) -> impl Iterator<Item = &Locked> {
+    let payers = replica.overdue().paying(account, Contest::Blocked, from);
+    let others = payers.filter(move |payer| payer.owner != account);
+    others.filter_map(|payer| replica.safety().locks().of(&payer))
+}
+
+/// The sum of the blocked locks from or to `account`. If they are too many to add up, it is the whole supply.
+fn blocked_sum(replica: &Replica, account: Address) -> u64 {
+    let locked =
+        own_blocked(replica, account).chain(blocked_payers(replica, account, Lane::default()));
     let supply = replica.network().genesis().supply;
     let mut transfers = locked.flat_map(candidates).map(|signed| signed.transfer);
     let sum = (transfers.by_ref().take(MAX_RUN))
