@@ -176,6 +176,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [The wallet's own time](decisions/the-wallets-own-time.md) | The platform checks signatures first, and the read comes before the payer confirms. | Holds |
 | [Safe defaults](decisions/safe-defaults.md) | A setting that is left out never chooses the unsafe way. Vouches and the alpha verifier are off. | Holds |
 | [An emulated wide area](decisions/an-emulated-wide-area.md) | The lab delays and loses real packets, and times real SDK wallets and merchants. | Holds |
+| [The shop's last wrong answers](decisions/the-shops-last-wrong-answers.md) | A real network needs the send log in a table. The shop says when it does not know. | Holds |
 
 ## Incidents
 

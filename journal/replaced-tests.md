@@ -1943,3 +1943,24 @@ Every test that founds a network now runs under lineups, but for those below tha
 | `P10/voted-against-a-receipt` | The vote must follow the receipt. In the older acts the fault between them implied that. A twin's fault spans both |
 | `D121/thaws` | It demanded a new lane of three accounts, though validators may finish a rival before the split. One that has not frozen is replaced, and the run fails if none has |
 | The old wallet in `-upgrade-from` | From version 2 on it pays through gateways, since it can make no lineup |
+## The shop's mock thaws, and its last wrong answers
+
+The mock of `merchant/tests/service` was a network that no longer starts. [Why, and what it found.](decisions/the-shops-last-wrong-answers.md) No timeout or seed changed.
+
+| Test | What became of it |
+|---|---|
+| The mock | It thaws. Its feeds show self-payments, and `sent()` leaves those out. A proof of the slot passes a gateway that holds transfers, and still counts in the check that no slot is signed twice. Reads of lanes are held and flagged as others are |
+| Tests in `amnesia`, `office`, `payments`, `pruned`, `refunds`, `treasury` and `two_logs` that name a slot, or list events or lines | They count the proof or the opening too. `…whose_rival_had_the_same_amount` compares the whole payout, in place of its slot. `audits.rs` and `a_refund_survives_a_crash…` pass over lines of upkeep, the first only if they sum to zero |
+| `assert_balanced`, `what_an_old_disk_may_have_forgotten…`, `a_refund_from_an_empty_till…` | Each raced a proof or an opening, and failed on a busy machine. The first compares once no upkeep is half recorded, the second asks again after `catching_up`, and the third allows a proof's event |
+| `write_off_again` | It waits until the books are past the lost slot, and not merely past slot 0, which a proof may now hold |
+| On PostgreSQL, `cancelled_across_a_commit` and `a_planned_sweep…` | Their traps caught the proof in place of the payout. The first now runs on new books, which sign none, and the second lets it through. Seven more count the proof that follows a backup's restart |
+| Two in `two_logs.rs` that need a run of two | They raise `max_in_flight` |
+| `resuming_after_a_loss_is_safe_where_no_lane_can_open` | The same demands, beside a deadlock and a stake, which is now the only way to fillers |
+| `a_power_cut_before_an_entry…`, `a_cancelled_refund_is_not_revived…` | Resuming opens a lane. So the first has funds, and the second waits for that and repeats its approval |
+| `a_clock_that_is_ahead_expires_nothing…` | It opens its invoice before the clock goes wrong, since that is now refused |
+| `it_marks_an_expired_invoice_as_overlooked…`, `refund_late_leaves_a_price…` | Such an invoice is now held, and its expiry was the bug Z1875. They cancel it, and make the same demands |
+| The expected failures of U15, Z170 and Z1875 | Plain tests. Z170's demands `may_be_missing` and a failing `/health`, in place of `missing`, which nobody can know |
+| U20's expected failure | A plain test of the limit |
+| The expected failures of Z50, Z118, U5 and U40, in `machines.rs` | Deleted. They need files, which only test networks now allow. `defaults.rs` demands the refusal |
+| `on_a_real_network_a_shop_chooses…`, `…names_a_table_elsewhere_or_declines`, `the_shops_guide_sets_up_on_a_real_network` | `none` is refused. With no other machine, a whole `init` is shown only to get as far as its table. So it is still shown that `init` sets `per_day`, but **not that this is 0** |
+| The simulator's `judge_list` | Its readers ask for blocked transfers too, and a sum no longer excuses one that is not listed |

@@ -168,7 +168,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z47](Z47-an-indexers-cursor-skips.md) |  | An indexer's cursor that skips leaves a wallet unsure for good | Fixed |
 | [Z48](Z48-a-stored-cursor-hides-a-payment.md) |  | A liar's cursor that was stored hides a payment | Fixed |
 | [Z49](Z49-finish-fails-while-pending.md) |  | `lantern finish` reports a failure while a payment is pending | Fixed |
-| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Partly fixed |
+| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Fixed |
 | [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
 | [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |
 | [Z53](Z53-a-payout-whose-slot-was-taken.md) |  | A restore drops a payout whose slot was taken | Fixed |
@@ -220,7 +220,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z115](Z115-a-rehearsal-reaches-production.md) |  | A payout that was asked of a copy of the service is paid by the original | Fixed |
 | [Z116](Z116-a-cancelled-sweep-is-sent.md) |  | An automatic sweep that was cancelled is sent after a restore | Fixed |
 | [Z117](Z117-an-opening-balance-counted-twice.md) |  | A new shop's balance counts its opening balance twice | Fixed |
-| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | Partly fixed |
+| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | Fixed |
 | [Z119](Z119-an-old-disk-forgets-an-instance.md) |  | An old disk forgets a second instance, and denies its invoices | Fixed |
 | [Z120](Z120-finish-hides-a-beaten-payment.md) |  | `finish` succeeds, and never says that a payment was beaten | Fixed |
 | [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |
@@ -250,7 +250,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z167](Z167-two-more-ways-to-revive-a-payout.md) |  | Resolving, or a look that had to wait, shows a cancelled payout as pending | Fixed |
 | [Z168](Z168-a-restore-forgets-what-was-counted-twice.md) |  | A restore forgets what was counted twice, and expires an invoice that was paid in time | Fixed |
 | [Z169](Z169-a-hidden-witness.md) |  | A witness that was hidden for one run vouches for an old disk | Fixed |
-| [Z170](Z170-an-old-payment-hides-a-missing-one.md) |  | A payment from before the shop opened can hide a missing one | Partly fixed |
+| [Z170](Z170-an-old-payment-hides-a-missing-one.md) |  | A payment from before the shop opened can hide a missing one | Fixed |
 | [Z171](Z171-a-write-off-is-no-loss.md) |  | After writing off a transfer that no log remembers, the service denies what it forgot | Fixed |
 | [Z173](Z173-a-copys-feed-between-doubters.md) |  | A copy's feed passed for the whole disk's, between two validators in doubt | Fixed |
 | [Z174](Z174-the-last-to-report.md) |  | After a reboot of all, two old disks spent twice with every honest voter in reach | Fixed |
@@ -498,17 +498,19 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
 | [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | Open |
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed in version 2 |
+| [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | A limit |
+| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Partly fixed |
 | [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | Open |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
 | [U9](U9-going-back-to-the-first-release.md) | 2 | going back to 0.1.0 can spend money twice | Open |
 | [U10](U10-prune-left-one-copy.md) | 2 | `prune` left one indexer with the only copy of a receipt | Fixed |
 | [U11](U11-deposit-links-after-lost-books.md) | 2 | Deposit links stopped matching once the books were lost | Fixed |
 | [U12](U12-a-transfer-races-an-opening.md) | 2 | a gateway races an opening with a transfer that it kept | Open |
-| [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Open |
+| [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Fixed |
 | [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Partly fixed |
 | [U18](U18-every-list-is-incomplete.md) | 3 | One frozen sender makes every account's list incomplete | Open |
 | [U19](U19-older-builds-misread-a-thaw.md) | 2 | Builds from before lanes misread an account that has thawed | Open |
-| [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | Partly fixed |
+| [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | A limit |
 | [U21](U21-a-statement-lagged.md) | 2 | An indexer's statement lacked the last seconds, with no warning | Fixed |
 | [U22](U22-health-beside-a-deadlock.md) | 2 | `/health` stayed well while payouts were deadlocked | Fixed |
 | [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Partly fixed |
@@ -527,7 +529,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
 | [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit, by a proof of 2027-01-10 |
 | [U39](U39-a-partial-upgrade-strands-a-validator.md) | 2 | a partial upgrade from `8cf3c353` can strand a validator | Open |
-| [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Open |
+| [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Fixed |
 | [U41](U41-payouts-wait-for-a-write-off.md) | 3 | Payouts wait for an operator once an earlier one's receipt is gone | Open |
 | [U43](U43-a-gateway-sits-on-transfers.md) | 3 | A gateway that seems well and sits on transfers costs each payment 5 s | Open |
 | [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Partly fixed |
@@ -793,7 +795,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1844](Z1844-the-unit-cannot-read-a-folder-vault.md) | 3 | The indexer's unit cannot read a folder vault | Fixed |
 | [Z1860](Z1860-a-standby-keeps-a-stale-fence.md) | 1 | A standby that was cut off recovers on a fence from before the validator's last votes | Fixed |
 | [Z1861](Z1861-a-fence-passes-within-a-tick.md) | 3 | A recovery never ends if each tick takes longer than Δ | Fixed |
-| [Z1875](Z1875-a-liar-dates-a-payment-late.md) | 2 | A liar has a punctual payment certified again, and the shop calls it late | Partly fixed |
+| [Z1875](Z1875-a-liar-dates-a-payment-late.md) | 2 | A liar has a punctual payment certified again, and the shop calls it late | Fixed |
 | [Z1890](Z1890-an-event-source-gives-up.md) | 3 | A browser's `EventSource` gives up on a feed that cannot begin yet | Fixed |
 | [Z1891](Z1891-a-crowd-with-no-turns.md) | 3 | A crowded queue stops, though senders wait and its window is free | Fixed |
 | [Z1892](Z1892-a-stale-not-yet.md) | 2 | After a stall, a gateway says `missing_predecessor` of a transfer whose predecessor is paid | Fixed |
@@ -897,11 +899,16 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504 and Z3601 | Open |
 | [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504 and Z3603 | Open |
 | [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Open |
+| [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504, Z3601 and Z3603 | Open |
+| [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Fixed |
 | [Z4021](Z4021-a-paid-row-is-paid-again.md) | 2 | A payout reads a row whose status is "Paid 2027-01-03", or that has `is_cents` 1 | Fixed |
 | [Z4022](Z4022-a-name-is-taken-for-a-unit.md) | 3 | A payout's file is refused for a person's name, or a weekday in its title | Fixed |
-| [Z4023](Z4023-a-placeholder-becomes-the-books.md) | 3 | A template's placeholder becomes a shop's database | Open |
+| [Z4023](Z4023-a-placeholder-becomes-the-books.md) | 3 | A template's placeholder becomes a shop's database | Fixed |
 | [Z4060, Z4062](Z4060-a-life-with-two-histories.md) | 1 | Under lineups, a clone keeps a life, and a copy only steps | Fixed |
 | [Z4061](Z4061-denials-of-two-lineups.md) | 2 | A replaced process, or one of 0.2.0 (Z4140), helps to deny a receipt that exists | Fixed |
 | [Z3603](Z3603-parcels-outrun-the-uplink.md) | 2 | One liar can have parcels outrun the uplink to a vault | Fixed |
 | [Z4180](Z4180-a-damaged-chunk-hides-a-fork.md) | 2 | One damaged chunk switched off the check for a fork | Fixed |
 | [Z3601](Z3601-a-stranger-spoils-checkpoints.md) | 2 | A stranger spoils checkpoints, with no liar | Fixed |
+| [Z4220](Z4220-a-clickhouse-password-in-the-clear.md) | 2 | An indexer sends its ClickHouse password in the clear | Fixed |
+| [Z4221](Z4221-settled-between-a-read-and-its-list.md) | 3 | A payment that settles between a read and its list is in neither | Partly fixed |
+| [Z4222](Z4222-an-empty-write-off.md) | 3 | A write-off records an empty line, and halts for nothing | Fixed |

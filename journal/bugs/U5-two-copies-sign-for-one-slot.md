@@ -1,6 +1,6 @@
 # U5: Two copies of a merchant service can sign for one slot
 
-> 2027-01-09, `619b9194`. Rank 1. **Open.**
+> 2027-01-09, `619b9194`. Rank 1. **A limit,** for what [is left](#what-is-left).
 
 **Found by** a model, as a tester of `619b9194`, among the limits that the documents admitted.
 
@@ -34,3 +34,13 @@ The objection is right: copies that each *start* could keep each other out by cl
 **Proof.** Let the service have finished all that it does before a payout is asked for, such as claiming the account under a number that it drew. Clone it. Both now hold that claim.
 Ask one for payout P and the other for Q, and delay all that each sends until both have signed. Whatever either reads meanwhile is what it would read alone, where it must pay. Its next slot is the same in both, so P and Q are rivals.
 To avoid that, each must have a quorum *record* something new after the request, and wait for the answer, before it signs. That is a second round of votes for each run of payouts. With one server in place of the quorum, it is the table.
+
+## What is left
+
+Since 2027-01-10 a real network [refuses a log in files](../decisions/the-shops-last-wrong-answers.md#the-send-log). Every copy, image or clone of a service then shares its table, and the expected failure is gone. Two cases remain.
+
+**The table has two primaries.** That is the clone above, whose proof a second reader took, with the table counted as part of the machine. Let a service with two instances finish all that it does before a payout is asked for, claims included. Then cut it in two, each side with one instance and a writable copy of the table and the books.
+Each side sees just what it would if the other had died and its own copy had been rightly promoted, where it must pay. Ask each to pay the whole balance to another account, and delay what they send until both have signed.
+A side could claim the account anew whenever it sees a promotion. But a copy that is made with its memory, as in the proof above, shows none.
+
+**Two services have one key, and a table each.** They are two wallets with one key, which is [W27](W27-two-devices-split-the-votes.md), and are listed there.

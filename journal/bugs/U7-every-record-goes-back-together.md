@@ -14,3 +14,7 @@ Refusing a second instance with no table ends that. It was not done: it stops ev
 **Test.** `a_cancellation_is_lost_if_the_table_the_books_and_the_disk_all_go_back`, in [`table.rs`](../../crates/merchant/tests/service/table.rs), passes only while the first case is open.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since it is our choice that a cancellation leaves no mark with validators, and the second case has no proof.
+
+## Since then
+
+The second case needs logs in files, which a real network now refuses. **The first is open, and no proof can close it,** since a mark that validators kept would show the loss. [The decision](../decisions/the-shops-last-wrong-answers.md#the-send-log) says what that would take.

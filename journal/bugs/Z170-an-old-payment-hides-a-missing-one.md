@@ -1,6 +1,6 @@
 # Z170: A payment from before the shop opened can hide a missing one
 
-> 2027-01-03, `3287250`. **Partly fixed,** on 2027-01-08: see [the last section](#how-it-was-closed).
+> 2027-01-03, `3287250`. **Fixed,** on 2027-01-10: see [the last section](#saying-that-it-is-not-known).
 
 ## How it showed
 A shop opened with 50.00. An invoice was paid in time, and no feed had its receipt. Only then did a feed show the old payment of 50.00. The invoice expired, and was not held.
@@ -73,3 +73,12 @@ If `f + 1` of those place a payment at or before their marks, an honest one's le
 **What is left.** Validators forget places when they restart, and after ten million transfers. And no mark is exact if the account was paid between `init` and the first start.
 The argument above then stands, but only for today's messages, so this is still a known issue. A count and a hash of each account's credits would end it, at the price of changing what checkpoints sign.
 `an_old_payment_that_validators_cannot_place_does_not_stand_in_for_a_hidden_deposit` is expected to fail.
+
+## Saying that it is not known
+
+The false answer was `missing: 0` with a healthy service. The books now keep the sum of the payments that validators could not place after the opening (`books/unplaced.rs`), less what has been shown to be counted twice.
+`/v1/account` gives that as `may_be_missing`, the search goes on, and `/health` fails unless it is dust. Finding the hidden payment ends it, and so does adding the sum to `opening_balance`. It has no say in which invoices expire.
+
+Two false alarms were designed out. What is paid between `init` and the first start is allowed for by its sum. And after a search is given up, payments are placed against the read that last raised a doubt, or each restart of a busy exchange would raise a new one.
+
+**Cost.** An honest top-up raises it too, if the opening balance was never shown in full, and validators forgot the top-up while the service was away. So can books that are rebuilt from the send log alone. The expected failure is a plain test.

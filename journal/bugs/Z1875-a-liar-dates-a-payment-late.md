@@ -1,6 +1,6 @@
 # Z1875: A liar has a punctual payment certified again, and the shop calls it late
 
-> 2027-01-09, `8c27150a`. Rank 2. **Partly fixed.**
+> 2027-01-09, `8c27150a`. Rank 2. **Fixed,** by [the third fix](#the-third-fix).
 
 **Who found it.** The model that tried to mend [Z1962](Z1962-a-seal-makes-a-payment-late.md). It also shows on `619b9194`.
 
@@ -26,3 +26,11 @@ Nobody can find a receipt that only the payer holds ([Z1832](Z1832-paid-in-time-
 **What it cost.** Every validator makes a receipt, for each gateway and each late payment that completes a price. If a source is silent, that round's invoices expire 5 s later. A truly late price whose receipts were pruned during an outage is now held, unless there is an indexer.
 
 **Its tests.** The last four in [`second_receipts.rs`](../../crates/merchant/tests/service/second_receipts.rs), of which the one where every gateway lies is expected to fail. And `the_earliest_receipt_is_that_of_a_quorum_whatever_a_liar_shows`, in [`lookups.rs`](../../crates/gateway-rules/tests/gateway/lookups.rs).
+
+## The third fix
+
+The service no longer says what it cannot know. An invoice whose price is in hand, under whatever dates, is held. Only a read proves a payment late, and an invoice that such a read has expired is not in question.
+The objection in the table was that any payer could fail `/health`. So this hold fails none: the invoice is in the list for attention, where it was before. A refund closes it, so a shop that refunds late money needs no new step.
+Validators' signed dates would have been a new message, and would still miss a receipt that only the payer holds. The search for an earlier receipt stays, since it spares a person most cases.
+
+**Cost.** A whole price that is truly late, and that comes in an outage or within two seconds of the deadline, leaves its invoice `open` until someone acts. The expected failure is a plain test.

@@ -1,6 +1,6 @@
 # Z4020: A shop's fast clock takes a payment out of its period's statement
 
-> 2027-01-10, `1ae1ef63`. Rank 2. **Open.** It is new since 0.2.0.
+> 2027-01-10, `1ae1ef63`. Rank 2. **Fixed.** No release had it.
 
 **Found by** a model, as a tester.
 
@@ -10,9 +10,11 @@ In a run with the clock a year ahead, the whole statement had such a line in 202
 
 An invoice of 15 minutes that was opened meanwhile was to last 40 days. That is so in 0.2.0 too.
 
-**Likely cause.** `recording_time`, in `merchant/src/books/periods.rs`, takes the machine's clock, even while the service knows that to be wrong. That date is now the statement's default.
-Refunds and payouts take their dates there too, and were not tried. A new invoice is refused only if the clock is behind.
+**Cause.** `recording_time`, in `merchant/src/books/periods.rs`, took the machine's clock, even while the service knew that to be wrong. Payouts, write-offs and changes of the opening balance had the same fault.
 
-**A way to mend it.** While the clocks differ, record by the network's time, which `NetworkClock` already carries forward.
+**Fix.** While the clocks differ, a line is dated by the earlier of the two. The network's time is a gateway's word, but no line is dated before its receipt, or in a period that has been given out. So a lie can only choose between the receipt's date and ours.
+A start waits up to a second for a first reading. With none, a line takes its receipt's date, and no new period is given as final, since a fast clock would close a period that has not ended. An invoice is refused if the clock is off by over half of its time, either way.
 
-**Test.** None in CI. The steps above, with libfaketime, show it.
+**What is left.** Books that are first made with a fast clock and no gateway date their opening by `init_at`. A record's `created_at`, and an event's time, are still the machine's.
+
+**Tests.** The last three in [`clocks.rs`](../../crates/merchant/tests/service/clocks.rs).

@@ -310,7 +310,8 @@ fn a_gateways_key_is_made_once_and_its_address_printed() {
     assert_eq!(printed(), made);
 }
 
-/// Bug U53. No validator runs, so the shop is told its opening balance.
+/// Bug U53. No validator runs, so the shop is told its opening balance. Nor is there another machine, so its last step,
+/// which is to create the send log's table, is refused.
 #[test]
 fn the_shops_guide_sets_up_on_a_real_network() {
     let ceremony = Ceremony::new();
@@ -331,12 +332,9 @@ fn the_shops_guide_sets_up_on_a_real_network() {
     let mut shell = std::process::Command::new("bash");
     shell
         .args(["-euc", &script, env!("CARGO_BIN_EXE_lantern")])
-        .env("SEND_LOG", "none");
+        .env("SEND_LOG", "postgres://127.0.0.1:1/log");
     let ran = shell.current_dir(&ceremony.0).output().unwrap();
-    assert!(
-        ran.status.success(),
-        "{}",
-        String::from_utf8_lossy(&ran.stderr)
-    );
-    assert!(ceremony.0.path().join("etc/lantern/merchant.toml").exists());
+    let error = String::from_utf8_lossy(&ran.stderr);
+    assert!(error.contains("it is on this machine"), "{error}");
+    assert!(!ceremony.0.path().join("etc/lantern/merchant.toml").exists());
 }

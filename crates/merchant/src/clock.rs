@@ -3,13 +3,16 @@
 //! The shop's clock sets deadlines, but payers' wallets and validators' batches are judged by other clocks. So **a deadline
 //! has passed only when both clocks say so,** and while they differ nothing expires.
 //!
+//! Nor is a line of a statement dated by a clock that is ahead, since it would stay out of its period for good.
+//!
 //! A reading is carried forward on the steady clock, so a step of ours shows at once. It is a gateway's word, and any
 //! gateway that agrees with us is believed. So no gateway can bring an expiry forward, and one honest one lets it go ahead.
 
 use crate::{Error, Merchant, now};
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
+use lantern_client::Client;
 use lantern_protocol::Millis;
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -60,10 +63,19 @@ impl NetworkClock {
         self.0.borrow().is_some_and(|it| !it.agrees())
     }
 
-    /// How far this machine's clock is behind, if it is wrong.
-    pub fn lag(&self) -> Millis {
+    /// How far this machine's clock is from the network's, if it is wrong.
+    pub fn error(&self) -> Millis {
         let offset = self.offset().filter(|_| self.is_wrong()).unwrap_or(0);
-        Millis::try_from(-offset).unwrap_or(0)
+        Millis::try_from(offset.abs()).unwrap_or(Millis::MAX)
+    }
+
+    /// This machine's time `now`, or the network's if ours is wrong and ahead. There is none until a gateway has said.
+    pub fn checked(&self, now: Millis) -> Option<Millis> {
+        let reading = (*self.0.borrow())?;
+        Some(match reading.agrees() {
+            true => now,
+            false => now.min(reading.at(Instant::now())),
+        })
     }
 
     /// A time that the network had reached at `instant`, if the clocks are known to agree.
@@ -71,13 +83,19 @@ impl NetworkClock {
         let reading = self.0.borrow().filter(|it| it.agrees())?;
         Some(reading.at(instant))
     }
-}
 
-pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
-    let (client, clock) = (&merchant.client, &merchant.clock);
-    loop {
+    /// A first reading, if a gateway gives one soon.
+    pub async fn start(client: &Client) -> Self {
+        let clock = Self::default();
+        clock.read(client, RETRY).await;
+        clock
+    }
+
+    /// Takes the nearest reading that gateways give within `patience`. Says whether it agrees.
+    async fn read(&self, client: &Client, patience: Duration) -> bool {
         let gateways = client.dealt(client.gateway_count());
-        let mut answers = FuturesUnordered::from_iter(gateways.iter().map(|it| it.network_time()));
+        let answers = FuturesUnordered::from_iter(gateways.iter().map(|it| it.network_time()));
+        let mut answers = pin!(answers.take_until(sleep(patience)));
         let mut nearest: Option<Reading> = None;
         while let Some(answer) = answers.next().await {
             let heard = Instant::now();
@@ -87,14 +105,19 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
                 break;
             }
         }
-        drop(answers);
 
-        let was_wrong = clock.is_wrong();
-        clock.0.send_modify(|last| *last = nearest.or(*last));
-        if let Some(offset) = clock.offset().filter(|_| clock.is_wrong() && !was_wrong) {
+        let was_wrong = self.is_wrong();
+        self.0.send_modify(|last| *last = nearest.or(*last));
+        if let Some(offset) = self.offset().filter(|_| self.is_wrong() && !was_wrong) {
             tracing::error!("this machine's clock is {offset:+} ms from the validators'");
         }
-        let agrees = nearest.is_some_and(Reading::agrees);
+        nearest.is_some_and(Reading::agrees)
+    }
+}
+
+pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
+    loop {
+        let agrees = merchant.books.clock.read(&merchant.client, TOLERANCE).await;
         sleep(if agrees { TOLERANCE } else { RETRY }).await;
     }
 }

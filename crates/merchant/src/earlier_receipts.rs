@@ -1,17 +1,17 @@
-//! Looking for a receipt that is in time, before an invoice expires with its whole price in hand.
+//! Looking for a receipt that is in time, for an invoice that is held with its whole price in hand.
 //!
 //! Anyone can have a recent transfer certified again under a later date, and a feed brings only one receipt of each. So
-//! every gateway is asked for the earliest of a quorum's, and every indexer for its own, which it had at the time. If none
-//! answers, as when validators have pruned theirs, the late date may be a liar's, and the invoice is held.
+//! every gateway is asked for the earliest of a quorum's, and every indexer for its own, which it had at the time. That
+//! spares a person most such invoices. It proves none late, since all of those may lie, and the payer may have the only one.
 
-use crate::{Error, Invoice, Merchant, records::Payment};
+use crate::{Error, Merchant, records::Payment};
 use futures_util::{
     StreamExt as _,
     future::{join, join_all},
     stream,
 };
-use lantern_protocol::{Bundle, Millis, Receipt, Reference, Slot, Verified, Verify as _};
-use std::{collections::HashMap, future::ready, time::Duration};
+use lantern_protocol::{Bundle, Millis, Receipt, Slot, Verified, Verify as _};
+use std::{collections::HashSet, future::ready, time::Duration};
 use tokio::time::sleep;
 
 /// Picks the late payments of open invoices that were overdue at `$1`, and hold their prices. The cast may round to equal.
@@ -26,13 +26,20 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How many receipts each is asked for at once.
 const FETCHES: usize = 16;
 
-/// Records what it finds, for the invoices that were overdue at `time`. Gives those that may still have been paid in time.
-pub async fn look_for(merchant: &Merchant, time: Millis) -> Result<Vec<Reference>, Error> {
+/// Records what it finds, for the invoices that were overdue at `time`. It skips the payments that were `answered` for.
+pub async fn look_for(
+    merchant: &Merchant,
+    time: Millis,
+    answered: &mut HashSet<Slot>,
+) -> Result<(), Error> {
     let books = &merchant.books;
-    let late: &[Payment] = &books.select(LATE, &[time.into()]).await?;
+    let mut late: Vec<Payment> = books.select(LATE, &[time.into()]).await?;
+    let skipped = late.extract_if(.., |it| answered.contains(&it.slot()));
+    *answered = skipped.map(|it| it.slot()).collect();
     if late.is_empty() {
-        return Ok(Vec::new());
+        return Ok(());
     }
+    let late = &late;
     let gateways = merchant.client.dealt(merchant.client.gateway_count());
     let indexers = merchant.indexers.iter();
     let (recent, old) = join(
@@ -41,10 +48,9 @@ pub async fn look_for(merchant: &Merchant, time: Millis) -> Result<Vec<Reference
     )
     .await;
 
-    let mut unanswered: HashMap<_, _> = late.iter().map(|it| (it.slot(), it)).collect();
     let mut earlier = Vec::new();
     for (slot, receipt) in recent.into_iter().chain(old).flatten() {
-        unanswered.remove(&slot);
+        answered.insert(slot);
         if let Some(Receipt {
             inclusion,
             certificate,
@@ -61,14 +67,7 @@ pub async fn look_for(merchant: &Merchant, time: Millis) -> Result<Vec<Reference
     for some in earlier.chunks(FETCHES) {
         books.record(some).await?;
     }
-
-    let mut undated: HashMap<_, u128> = HashMap::new();
-    for payment in unanswered.values() {
-        *undated.entry(payment.reference).or_default() += u128::from(payment.amount);
-    }
-    let mut invoices: Vec<Invoice> = books.find(&Vec::from_iter(undated.keys())).await?;
-    invoices.retain(|it| undated[&it.id] >= it.due().into());
-    Ok(invoices.iter().map(|it| it.id).collect())
+    Ok(())
 }
 
 /// Those of `payments` that one source answers for, each with its receipt if that has an earlier date.

@@ -87,7 +87,8 @@ impl Merchant {
                 Some(HaltMark::new(&home(config, network, wallet)?.0)),
             ),
         };
-        let books = Books::open(config, network, keeping, Reference(rand::random())).await?;
+        let salt = Reference(rand::random());
+        let books = Books::open(config, network, keeping, salt, Default::default()).await?;
         // A disk that refuses the mark must not keep the books from halting.
         let marked = mark.iter().try_for_each(HaltMark::leave);
         books.halt(reason, mark.as_ref()).await.and(marked)

@@ -89,7 +89,6 @@ pub struct Merchant {
     /// Told when those have been replaced.
     reloads: watch::Sender<()>,
     books: Books,
-    clock: clock::NetworkClock,
     invoice_writes: WriteQueue<Order, Invoice>,
     payout_writes: WriteQueue<Payout, Payout>,
     /// Whether this is the instance that signs, sends and delivers webhooks. One without a key always is.
@@ -148,7 +147,8 @@ impl Merchant {
                 Err(_) => {}
             }
         }
-        let books = Books::open(&config, network, keeping, salt).await?;
+        let clock = clock::NetworkClock::start(&client).await;
+        let books = Books::open(&config, network, keeping, salt, clock).await?;
         proof::mark_opening(&books, &client, config.account).await?;
         Ok(Arc::new(Self {
             outdated_comparison: books.totals().await?.reconciled_at,
@@ -162,7 +162,6 @@ impl Merchant {
             courier: Latest::new(courier),
             reloads: watch::Sender::new(()),
             books,
-            clock: Default::default(),
             invoice_writes: WriteQueue::new(),
             payout_writes: WriteQueue::new(),
             public_reads: Semaphore::new(books::READERS as usize / 2),

@@ -23,7 +23,7 @@ impl Merchant {
         let order = Order {
             terms,
             idempotency_key,
-            clock_lag: self.clock.lag(),
+            clock_error: self.books.clock.error(),
         };
         self.invoice_writes.place(order).await
     }

@@ -110,6 +110,7 @@ impl<'a> Proof<'a> {
             unsure.clone_from(&progress.unsettled);
         }
         let kept = unsure.iter().chain(&progress.suspects);
+        let kept = kept.chain(&progress.unplaced.asked);
         let mut proof = Self {
             unasked: kept.map(|&(slot, _)| slot).collect(),
             sure: before
@@ -263,12 +264,11 @@ impl<'a> Proof<'a> {
     /// Draws the conclusions: for overdue invoices, and for any other if it `judges_any`.
     pub async fn end(self, judges_any: bool) -> Result<Comparison, Error> {
         let is_flagged = self.reckoning.balance.counters.undecided;
-        let undecided = match is_flagged
-            && (judges_any || self.merchant.books.has_overdue_invoice(self.began).await?)
+        let mut undecided = is_flagged.then(Default::default);
+        if is_flagged && (judges_any || self.merchant.books.has_overdue_invoice(self.began).await?)
         {
-            true => undecided::references(self.merchant).await?,
-            false => Default::default(),
-        };
+            undecided = Some(undecided::unrecorded(self.merchant).await?);
+        }
 
         let lack = self.lack();
         let mut progress = self.progress.clone();
@@ -276,6 +276,7 @@ impl<'a> Proof<'a> {
         self.note_settled(&mut progress);
         self.note_lost(&mut progress);
         let suspected = self.note_suspects(&mut progress);
+        (progress.unplaced).note(&self.reckoning, &self.before, &self.maybe_old);
 
         let most = lack.at_most.max(lack.at_least);
         let most = (self.found() + suspected).saturating_add_signed(most);
@@ -289,7 +290,8 @@ impl<'a> Proof<'a> {
             marks,
             undecided,
             began: self.began,
-            overdue_by: (self.merchant.clock.reached_at(self.started)).map(|it| it.min(self.began)),
+            overdue_by: (self.merchant.books.clock.reached_at(self.started))
+                .map(|it| it.min(self.began)),
             credited: self.reckoning.balance.counters.credited,
             before: self.before,
             lack,

@@ -112,6 +112,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         AbortOnDropHandle::new(tokio::spawn(both))
     };
     let mut search = None;
+    let (mut last_list, mut dated) = Default::default();
     loop {
         let mut proof = Proof::begin(&merchant).await?;
         let is_short = !is_brought(&mut proof, FEED_TIMEOUT).await?;
@@ -122,8 +123,8 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         }
 
         let mut comparison = proof.end(false).await?;
-        let undated = earlier_receipts::look_for(&merchant, comparison.began).await?;
-        comparison.undecided.extend(undated);
+        earlier_receipts::look_for(&merchant, comparison.began, &mut dated).await?;
+        comparison.allow_for(&mut last_list);
         let is_noted = books.reconcile(&comparison).await?;
         if is_noted || !is_short {
             merchant.is_searching.store(false, SeqCst);
@@ -134,7 +135,9 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
                 "a quorum says that {missing} more was paid than any gateway has shown"
             );
         }
-        let is_wanted = comparison.missing() > 0 || comparison.may_be_covered();
+        let is_wanted = comparison.missing() > 0
+            || comparison.may_be_covered()
+            || books.may_be_missing().await? > 0;
         search = is_wanted.then(|| search.unwrap_or_else(start_search));
 
         if let Some(time) = comparison.overdue_by.filter(|_| is_noted) {

@@ -48,8 +48,8 @@ impl Books {
             return Err(Error::CatchingUp);
         }
         for invoice in sql::find::<Invoice>(&mut write.db, "id", invoices).await? {
-            let is_short = invoice.received + comparison.most_lacking() < invoice.amount.into();
-            if is_short && !comparison.undecided.contains(&invoice.id) {
+            let due = u128::from(invoice.amount).saturating_sub(invoice.received);
+            if comparison.most_lacking() < due && !comparison.may_leave_out(invoice.id, due) {
                 write.raise(&mark_of(invoice.id), UNPAID).await?;
             }
         }

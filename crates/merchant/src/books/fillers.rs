@@ -32,8 +32,7 @@ impl PayoutWrite<'_> {
         let lane = self.treasury.id.lane(lane_of(self.treasury.next_sequence));
         let stakes = sql::find::<Payout>(db, "recipient", &[lane.stake_address()]).await?;
         let holds: Vec<Held> = note(db, HOLDS).await?;
-        Ok(self.inner.books.network.thaws()
-            && (!holds.iter().any(Held::is_contested) || stakes.is_empty()))
+        Ok(!holds.iter().any(Held::is_contested) || stakes.is_empty())
     }
 
     /// Gives fillers every slot that a lost log may have signed for.
@@ -49,10 +48,7 @@ impl PayoutWrite<'_> {
             return Ok(None);
         }
         let cap = self.inner.books.cap_in_flight(available);
-        let most = cap
-            .unwrap_or(available)
-            .clamp(1, MAX_RUN as u128)
-            .min(available);
+        let most = cap.clamp(1, MAX_RUN as u128).min(available);
         let (account, now) = (self.treasury.id, self.inner.now);
         let filler = |slot| Payout::new(id_for(slot), PayoutKind::Upkeep, account, 1, now);
         Ok(Some(slots.take(most as usize).map(filler).collect()))

@@ -12,8 +12,8 @@ pub const HELD: &str = "hold IS NOT NULL";
 pub struct Order {
     pub terms: Terms,
     pub idempotency_key: Option<String>,
-    /// How far this machine's clock is behind, if it is wrong. The payer would lose that much time.
-    pub clock_lag: Millis,
+    /// How far this machine's clock is wrong. The payer would lose or gain that much time.
+    pub clock_error: Millis,
 }
 
 impl Books {
@@ -43,7 +43,7 @@ impl Books {
         for Order {
             terms,
             idempotency_key: key,
-            clock_lag,
+            clock_error,
         } in orders
         {
             answers.push(match key.as_ref().and_then(|key| known.get(key)) {
@@ -58,7 +58,7 @@ impl Books {
                     Ok(invoice.clone())
                 }
                 Some(_) => Err(Error::KeyReused),
-                None if *clock_lag > terms.expires_in * 1000 / 2 => Err(Error::ClockWrong),
+                None if *clock_error > terms.expires_in * 1000 / 2 => Err(Error::ClockWrong),
                 None => {
                     let invoice = Invoice {
                         position: write.position(),

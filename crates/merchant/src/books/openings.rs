@@ -49,7 +49,9 @@ impl Write<'_> {
     pub(super) async fn date_first_opening(&mut self) -> Result<(), Error> {
         if all(&mut self.db).await?.is_empty() {
             let is_new = self.books.is_new && self.totals.payments == 0;
-            self.date_opening(if is_new { self.now } else { 0 }).await?;
+            let time = (self.books.clock.checked(self.now))
+                .unwrap_or(self.now.min(self.books.config.init_at.unwrap_or(self.now)));
+            self.date_opening(if is_new { time } else { 0 }).await?;
         }
         Ok(())
     }
@@ -61,7 +63,9 @@ impl Write<'_> {
         }
         let unnamed = "WHERE invoice IS NULL AND customer IS NULL ORDER BY number DESC LIMIT 1";
         let latest = sql::select::<Payment>(&mut self.db, unnamed, &[]).await?;
-        let time = latest.first().map_or(self.now, |it| it.created_at);
+        let time = latest
+            .first()
+            .map_or(self.checked_now(), |it| it.created_at);
         self.date_opening(time.max(1)).await
     }
 

@@ -7,13 +7,15 @@
 //! - It was opened after the last *doubt*, and every read since has shown that nothing more is lacking. An invoice's id is
 //!   random, so no payment can name it before it exists. So one lost receipt holds only the invoices of its time.
 //!
-//! Any other is held open, and so is one that an undecided payment names. No feed or gateway has a say in that.
+//! Any other is held open. So is one that an undecided payment names, and one whose price is in hand under a late date.
+//! No feed or gateway has a say in that.
 
-use super::{Books, Write, sql};
+use super::{Books, Write, sql, unplaced::Unplaced};
 use crate::{
     Error, Hold, Invoice, Status,
     records::{DepositLink, HistoryCursor, Kind, Payment, Totals},
     send_log::Opening,
+    undecided::Unsettled,
 };
 use lantern_protocol::{Lack, Marks, Millis, Numberings, Reckoning, Reference, Slot};
 use serde::{Deserialize, Serialize};
@@ -80,6 +82,8 @@ pub struct Progress {
     pub at_opening: Marks,
     #[serde(default)]
     pub proved_old: u128,
+    #[serde(default)]
+    pub unplaced: Unplaced,
 }
 
 impl Progress {
@@ -87,6 +91,10 @@ impl Progress {
     pub fn reopen(&mut self, totals: &Totals, marks: Marks) {
         if totals.opening_balance < self.opening.0 {
             (self.at_opening, self.proved_old) = Default::default();
+        }
+        // A sum that is given up was lacking at the last doubt.
+        if totals.opening_balance > self.opening.0 {
+            self.unplaced.marks = self.doubt.clone().unwrap_or_default();
         }
         self.opening = (totals.opening_balance, marks);
         if self.round > 0 {
@@ -113,7 +121,10 @@ async fn progress(db: &mut AnyConnection, totals: &Totals) -> Result<Progress, E
     let row = sql::find::<HistoryCursor>(db, "id", &[PROGRESS])
         .await?
         .pop();
-    if let Some(kept) = row.and_then(|row| serde_json::from_str(&row.cursor).ok()) {
+    if let Some(mut kept) = row.and_then(|row| serde_json::from_str::<Progress>(&row.cursor).ok()) {
+        if kept.unplaced.marks == Marks::default() {
+            kept.unplaced.marks = kept.opening.1.clone();
+        }
         return Ok(kept);
     }
     // If an earlier version has compared these books, it did so with the payments from before this start.
@@ -147,8 +158,8 @@ pub struct Comparison {
     pub lack: Lack,
     /// Whether they may lack a payment that they did not at the last doubt.
     pub raises_doubt: bool,
-    /// The references of payments that no sum can judge: the read may have left them out, or their dates are in doubt.
-    pub undecided: HashSet<Reference>,
+    /// The payments that the read may have left out, if it is flagged.
+    pub undecided: Option<Unsettled>,
     /// Where its witnesses stood.
     pub marks: Marks,
     /// What to keep for the next read.
@@ -180,14 +191,34 @@ impl Comparison {
         self.progress.cover(&self.before) > 0 && self.most_lacking() > 0
     }
 
+    /// Whether payments that the read left out may be for `invoice`, of which so much is `due`.
+    pub(super) fn may_leave_out(&self, invoice: Reference, due: u128) -> bool {
+        (self.undecided.iter())
+            .any(|it| it.references.contains(&invoice) || due <= it.unnamed.into())
+    }
+
+    /// Allows for a payment that settled between a flagged read and its list, and so is in neither. The next read counts
+    /// it. So only what was overdue in the `last` round is judged, and by both lists. This round then becomes the last.
+    pub fn allow_for(&mut self, last: &mut (Option<Millis>, Unsettled)) {
+        let this = (self.overdue_by, self.undecided.clone().unwrap_or_default());
+        let (overdue_by, listed) = std::mem::replace(last, this);
+        if let Some(undecided) = &mut self.undecided {
+            self.overdue_by = self.overdue_by.min(overdue_by);
+            undecided.references.extend(listed.references);
+            undecided.unnamed = undecided.unnamed.max(listed.unnamed);
+        }
+    }
+
     /// Why the overdue `invoice` must stay open, if it must.
     fn hold(&self, invoice: &Invoice, totals: &Totals) -> Option<Hold> {
-        if self.undecided.contains(&invoice.id) {
+        // Late money counts here, since its date may be that of a second receipt.
+        let due = u128::from(invoice.amount).saturating_sub(invoice.received);
+        if due == 0 || self.may_leave_out(invoice.id, due) {
             return Some(Hold::Unreconciled);
         }
         let existed = invoice.created_at <= totals.doubted_at?;
         // Its payments that came after the read began are both in `due` and in the bound, which is safe.
-        let could_be_paid = u128::from(invoice.due()) <= self.most_lacking();
+        let could_be_paid = due <= self.most_lacking();
         let reason = if totals.missing > 0 {
             Hold::PaymentMissing
         } else {
@@ -258,6 +289,10 @@ impl Books {
         let mut kept = progress(&mut write.db, &write.totals.clone()).await?;
         kept.reopen(&write.totals, Marks::default());
         kept.add_opening_marks(reckoning);
+        if self.is_new && write.totals.payments == 0 {
+            let credited = reckoning.balance.counters.credited;
+            kept.unplaced.before_start = credited.saturating_sub(write.totals.opening_balance);
+        }
         keep(&mut write.db, &kept).await?;
         write.commit().await
     }
@@ -405,9 +440,6 @@ impl Books {
 
         for mut invoice in overdue {
             let Some(hold) = comparison.hold(&invoice, &write.totals) else {
-                write
-                    .note_unproved_lateness(&invoice, comparison.most_lacking())
-                    .await?;
                 write.expire(invoice);
                 continue;
             };

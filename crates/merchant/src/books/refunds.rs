@@ -89,13 +89,23 @@ impl Books {
 
         // Otherwise money that had gone back would still count towards the price.
         if known.is_none()
-            && invoices
-                .iter()
-                .any(|invoice| invoice.status == Status::Open)
+            && let Some(open) = invoices.iter().find(|it| it.status == Status::Open)
         {
-            return Err(Error::NotRefundable(
-                "Its invoice is still open. Cancel that first.".into(),
-            ));
+            if open.hold.is_none() || open.received < open.amount.into() {
+                return Err(Error::NotRefundable(
+                    "Its invoice is still open. Cancel that first.".into(),
+                ));
+            }
+            // It is held for the shop's word on a late date, and this is that word.
+            write.inner.rollback().await?;
+            self.cancel_invoice(open.id).await?;
+            let order = RefundOrder {
+                key,
+                payment: &payment.id,
+                amount: Some(amount),
+                basis: None,
+            };
+            return Box::pin(self.open_refund(order, requested_by, warning)).await;
         }
 
         // Payments have the network's dates. By a slow clock, a refund would seem to come before what it returns.

@@ -5,6 +5,7 @@
 //!
 //! So a late date proves nothing: the payer may hold the only receipt that is in time. A payment is proved late only by a
 //! read that began after the deadline and did not count it, as for any that comes after its invoice has expired.
+//! Any other that would complete the price holds the invoice open (`reconciling.rs`).
 //!
 //! A payment that was recorded on a short receipt also gets its full one here.
 
@@ -50,6 +51,7 @@ impl Source<'_> {
     }
 }
 
+/// Release 0.2.0 let such an invoice expire, and left this mark.
 fn unproved_mark(invoice: &Invoice) -> String {
     format!("may be in time {}", invoice.id)
 }
@@ -64,18 +66,6 @@ impl Books {
 }
 
 impl Write<'_> {
-    /// Notes whether that is so of `invoice`, which is about to expire while the books may be `lacking` so much.
-    pub(super) async fn note_unproved_lateness(
-        &mut self,
-        invoice: &Invoice,
-        lacking: u128,
-    ) -> Result<(), Error> {
-        if invoice.received_late > 0 && invoice.received + lacking >= invoice.amount.into() {
-            self.raise(&unproved_mark(invoice), 1).await?;
-        }
-        Ok(())
-    }
-
     /// Takes in `sightings` of the stored `payments`. Says whether any was news.
     pub(super) async fn reconsider(
         &mut self,

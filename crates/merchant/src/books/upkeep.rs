@@ -11,10 +11,10 @@ use lantern_protocol::{Address, Lane, SignedTransfer};
 const PARTS_IN_FLIGHT: u128 = 10;
 
 impl Books {
-    /// Whether a run may be signed without first proving its slot. Where no lane can open, a contest costs as much anyway.
+    /// Whether a run may be signed without first proving its slot.
     pub fn is_slot_proved(&self) -> bool {
         let memory = self.memory();
-        !self.network.thaws() || memory.proved_after == Some(memory.check_ins)
+        memory.proved_after == Some(memory.check_ins)
     }
 
     /// Has the next run prove its slot: another process may have signed meanwhile.
@@ -28,9 +28,8 @@ impl Books {
     }
 
     /// The most that a run of several payouts may be worth, in an account that can spend `available`.
-    pub(super) fn cap_in_flight(&self, available: u128) -> Option<u128> {
-        let by_default = (self.network.thaws()).then_some(available / PARTS_IN_FLIGHT);
-        (self.config.max_in_flight.map(|cap| cap.0.into())).or(by_default)
+    pub(super) fn cap_in_flight(&self, available: u128) -> u128 {
+        (self.config.max_in_flight).map_or(available / PARTS_IN_FLIGHT, |cap| cap.0.into())
     }
 
     /// Puts an opening or a refund in the outbox, unless its slot is taken. During a halt, only an operator may.
@@ -107,7 +106,7 @@ impl PayoutWrite<'_> {
         let mut sum = 0;
         let fits = |payout: &&Payout| {
             sum += u128::from(payout.amount);
-            cap.is_none_or(|cap| sum <= cap)
+            sum <= cap
         };
         // A larger payout goes alone.
         let count = due.iter().take_while(fits).count().max(1).min(due.len());

@@ -84,7 +84,19 @@ impl Books {
             .list_again(&mut settled, &holders, network.paid)
             .await?;
         let sum = network.paid.saturating_sub(write.treasury.spent);
+        // The books have all of it, and are about to pass it: they have only to learn that a lane has closed.
+        let mut slots = settled.iter().cloned().flatten();
+        let is_confirmed = |slot| {
+            holders
+                .get(&slot)
+                .is_some_and(|it| it.confirmed_at.is_some())
+        };
+        if sum == 0 && lines.is_empty() && slots.all(is_confirmed) {
+            return Err(Error::CatchingUp);
+        }
         if sum > 0 || lines.is_empty() {
+            // This line has no receipt to date it.
+            self.clock.offset().ok_or(Error::CatchingUp)?;
             let now = write.inner.recording_time().await?;
             let mut slots = settled.iter().cloned().flatten();
             let has_strangers = slots.any(|slot| !holders.contains_key(&slot));

@@ -398,17 +398,32 @@ pub async fn resend_event(
     Ok(Json(event.into()))
 }
 
+/// The totals, and what they cannot show.
+#[derive(Serialize, ToSchema)]
+pub struct Account {
+    #[serde(flatten)]
+    totals: Totals,
+    /// The most that may be missing besides. Validators could not tell whether payments of this sum are in the opening balance.
+    #[serde(with = "lantern_protocol::decimal")]
+    #[schema(value_type = crate::Amount)]
+    may_be_missing: u128,
+}
+
 /// The totals of what came in
 ///
 /// Scope: `read`.
 #[utoipa::path(
     get, path = "/account", tag = "Books",
-    responses((status = 200, description = "The totals, and what is `missing`", body = Totals)),
+    responses((status = 200, description = "The totals, and what is `missing`", body = Account)),
 )]
-pub async fn account(State(merchant): Service, caller: Key) -> Answer<Totals> {
+pub async fn account(State(merchant): Service, caller: Key) -> Answer<Account> {
     caller.needs(&[Scope::Read])?;
     let books = &merchant.books;
-    patiently(|| books.when_whole(false, || books.totals()))
-        .await
-        .map(Json)
+    let read = || async {
+        Ok(Account {
+            totals: books.totals().await?,
+            may_be_missing: books.may_be_missing().await?,
+        })
+    };
+    patiently(|| books.when_whole(false, read)).await.map(Json)
 }

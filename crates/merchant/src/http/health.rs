@@ -94,9 +94,9 @@ pub async fn ready(State(merchant): Service) -> Result<&'static str, Error> {
 
 /// The clock is unknown at each start, as all is until a quorum has answered.
 fn clock_check(merchant: &Merchant, has_compared: bool) -> (bool, &'static str, &'static str) {
-    let (fails, words) = match merchant.clock.offset() {
+    let (fails, words) = match merchant.books.clock.offset() {
         Some(_) => (
-            merchant.clock.is_wrong(),
+            merchant.books.clock.is_wrong(),
             "This machine's clock differs from the validators', so no invoice expires.",
         ),
         None => (
@@ -116,7 +116,10 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let totals = books.totals().await?;
     let standing = books.standing().await?;
     let state = standing.state();
-    let held: Vec<Invoice> = books.select(&format!("WHERE {HELD} LIMIT 1"), &[]).await?;
+    // One that has its price is in the list for attention. Any payer can bring that about, by being a second late.
+    let short =
+        format!("WHERE {HELD} AND CAST(received AS NUMERIC) < CAST(amount AS NUMERIC) LIMIT 1");
+    let held: Vec<Invoice> = books.select(&short, &[]).await?;
     let doubted: Vec<Payout> = books
         .select(&format!("WHERE {IN_DOUBT} LIMIT 1"), &[])
         .await?;
@@ -148,6 +151,11 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
         (
             totals.missing > 0,
             "Payments are missing from the books.",
+            "account",
+        ),
+        (
+            books.may_lack_a_payment().await?,
+            "A payment from before the opening may be covering one that is missing.",
             "account",
         ),
         (
@@ -297,7 +305,7 @@ pub async fn metrics(State(merchant): Service, caller: Key) -> Result<impl IntoR
         registry.register(name, help, ConstGauge::new(value));
     }
 
-    if let Some(offset) = merchant.clock.offset() {
+    if let Some(offset) = merchant.books.clock.offset() {
         registry.register(
             "clock_offset_seconds",
             "How far this machine's clock is ahead of the validators', to within a second or two",

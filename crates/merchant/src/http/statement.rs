@@ -228,7 +228,7 @@ pub async fn respond(
 /// Makes sure that the period which ends at `until` can be given, and if it is `Recorded`, that it will never change.
 async fn prepare(merchant: &Merchant, until: Millis, dated: Dated) -> Result<(), Error> {
     let has_ended = until <= now();
-    if has_ended && merchant.clock.is_wrong() {
+    if has_ended && merchant.books.clock.is_wrong() {
         return Err(Error::ClockWrong);
     }
     let is_final = has_ended && matches!(dated, Dated::Recorded);
@@ -244,7 +244,7 @@ async fn prepare(merchant: &Merchant, until: Millis, dated: Dated) -> Result<(),
         };
         patiently(check).await?;
     }
-    merchant.books.close_period(until).await
+    patiently(|| merchant.books.close_period(until)).await
 }
 
 /// Refuses a period that has ended until the books have been compared with a quorum since. After an outage they may not

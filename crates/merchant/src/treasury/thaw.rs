@@ -91,9 +91,6 @@ impl Merchant {
     /// Signs an opening that closes the lane `closing`, on an operator's word. It does nothing if one is under way.
     pub(crate) async fn open_lane(&self, closing: u16) -> Result<(), Error> {
         let wallet = self.wallet()?;
-        if !self.client.can_thaw().await {
-            return Err(Error::Invalid("This network cannot open lanes yet.".into()));
-        }
         let wish = Wish {
             own: None,
             has_waited: true,

@@ -48,7 +48,10 @@ async fn a_forgotten_signature_that_no_validator_has_seen_is_sent_again_from_the
     shop.once(&new, "status", "confirmed").await;
     assert_eq!(shop.get(&pocketed).await["kind"], "discovered");
     assert_eq!(shop.paid("first", 100).await["kind"], "withdrawal");
-    assert_eq!(shop.paid("second", 200).await["sequence"], 1);
+    assert_eq!(
+        shop.paid("second", 200).await["sequence"],
+        shop.first_slot() + 1
+    );
     assert_eq!(shop.sent(), [100, 200, 300]);
     shop.assert_balanced().await;
 }
@@ -121,7 +124,9 @@ async fn what_it_cannot_learn_stops_it_until_an_operator_writes_that_off() {
     shop.stop().await;
     shop.config.database = backup;
     shop.lose_entries();
-    shop.committee.pruned_below.send_replace(2);
+    shop.committee
+        .pruned_below
+        .send_replace(shop.first_slot() + 2);
     shop.start().await;
     shop.assert_catching_up("d", 800).await;
     shop.treasury_once("learning").await;
@@ -143,10 +148,14 @@ async fn what_it_cannot_learn_stops_it_until_an_operator_writes_that_off() {
     assert_eq!(shop.get(&new).await["status"], "unsigned");
     assert_eq!(
         shop.get("/v1/payouts?kind=written_off").await[0]["amount"],
-        "300"
+        (shop.first_slot() + 300).to_string()
     );
     shop.act("/v1/treasury", "resume").await;
-    assert_eq!(shop.once(&new, "status", "confirmed").await["sequence"], 3);
+    // A proof comes first.
+    assert_eq!(
+        shop.once(&new, "status", "confirmed").await["sequence"],
+        shop.first_slot() + 4
+    );
     shop.assert_balanced().await;
 }
 
@@ -225,9 +234,11 @@ async fn a_second_key_says_whether_a_transfer_that_looks_the_same_paid_it() {
         }
         shop.once(&path, "status", "confirmed").await;
         let receipt = shop.get(&format!("{path}/receipt")).await;
-        assert_eq!(receipt["inclusion"]["transfer"]["sequence"], sent.len() - 1);
+        // A proof comes before each transfer.
+        let slot = 2 * sent.len() - 1;
+        assert_eq!(receipt["inclusion"]["transfer"]["sequence"], slot);
         assert_eq!(shop.sent(), sent);
-        assert_eq!(shop.count("/v1/payouts").await, sent.len());
+        assert_eq!(shop.count("/v1/payouts").await, slot + 1);
         let balance = 10_000 - sent.iter().sum::<u64>();
         shop.once("/v1/treasury", "balance", &balance.to_string())
             .await;
@@ -347,7 +358,10 @@ async fn an_indexer_that_pages_slowly_for_ever_holds_up_no_other_source() {
     shop.lose_entries();
     shop.config.indexers = vec![serve(Router::new().fallback(dawdle)).await];
     shop.start().await;
-    assert_eq!(shop.paid("new", 100).await["sequence"], 201);
+    assert_eq!(
+        shop.paid("new", 100).await["sequence"],
+        shop.first_slot() + 202
+    );
 }
 
 /// Ids can be guessed, and a paid payout's is public. Books that learn of such a transfer would take it for that payout's.
@@ -427,10 +441,12 @@ async fn restored_books_learn_from_an_indexer_whose_first_page_is_empty() {
     shop.stop().await;
     shop.config.database = backup;
     shop.lose_entries();
-    shop.committee.pruned_below.send_replace(2);
+    shop.committee
+        .pruned_below
+        .send_replace(shop.first_slot() + 2);
     shop.config.indexers = vec![slow_indexer(&shop).await];
     shop.start().await;
-    assert_eq!(shop.paid("a", 100).await["sequence"], 0);
+    assert_eq!(shop.paid("a", 100).await["sequence"], shop.first_slot());
     shop.paid("c", 400).await;
     assert_eq!(shop.sent(), [100, 200, 400]);
 }

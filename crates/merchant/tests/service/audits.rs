@@ -442,9 +442,18 @@ impl Day {
             )
         };
         let found = async || {
-            json!(sorted(
-                self.statement("").await.into_iter().map(kind_and_amount)
-            ))
+            let mut lines = sorted(self.statement("").await.into_iter().map(kind_and_amount));
+            // How many proofs there are depends on who led. Each has a line each way.
+            if lines
+                .iter()
+                .filter(|it| it.0 == "upkeep")
+                .map(|it| it.1)
+                .sum::<i64>()
+                == 0
+            {
+                lines.retain(|it| it.0 != "upkeep");
+            }
+            json!(lines)
         };
         self.expect("the statement", json!(sorted(lines)), found)
             .await;

@@ -2,10 +2,12 @@
 
 use crate::{
     gateway::now,
-    shop::{Shop, eventually},
+    shop::{NO_REFERENCE, Shop, eventually},
 };
+use jiff::Timestamp;
 use lantern_merchant::records::Amount;
 use serde_json::json;
+use std::sync::atomic::Ordering::Relaxed;
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -77,8 +79,10 @@ impl Shop {
 #[tokio::test]
 async fn a_clock_that_is_ahead_expires_nothing_and_says_so() {
     let mut shop = Shop::open().await;
-    shop.restart_with_clocks([-2 * HOUR_MS as i64; 2]).await;
+    shop.committee.defers_reads.send_replace(true);
     let id = shop.invoice(1).await;
+    shop.restart_with_clocks([-2 * HOUR_MS as i64; 2]).await;
+    shop.committee.defers_reads.send_replace(false);
     shop.reconciled_after(now() + 1_000).await;
     let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
     assert_eq!(invoice["status"], "open");
@@ -117,4 +121,53 @@ async fn a_clock_that_is_behind_opens_no_invoice_that_nobody_could_pay() {
     let long = shop.invoice(86_400).await;
     shop.pay(&long, 1000);
     shop.invoice_once(&long, "status", "paid").await;
+}
+
+/// Z4020.
+#[tokio::test]
+async fn what_is_recorded_while_the_clock_is_ahead_is_in_its_true_period() {
+    const AHEAD: u64 = 40 * 24 * HOUR_MS;
+    let mut shop = Shop::open().await;
+    shop.config.opening_balance = 300;
+    shop.committee.certify(shop.transfer(NO_REFERENCE, 300), 0);
+    let receipt = (shop.committee).certify(shop.transfer(NO_REFERENCE, 700), now() - AHEAD);
+    shop.stop().await;
+    shop.show(&receipt);
+    shop.restart_with_clocks([-(AHEAD as i64); 2]).await;
+    shop.once("/v1/account", "received", "700").await;
+
+    shop.restart_with_clocks([0; 2]).await;
+    let tomorrow = Timestamp::from_millisecond((now() - AHEAD + 24 * HOUR_MS) as i64).unwrap();
+    let path = format!("/v1/statement.csv?balances=true&until={tomorrow}");
+    let text =
+        eventually(async || Some(shop.text(&path).await).filter(|it| it.starts_with("time")));
+    let text = text.await;
+    assert!(text.ends_with(",closing,,,,,10.00,\n"), "{text}");
+}
+
+#[tokio::test]
+async fn a_clock_that_is_ahead_opens_no_invoice_that_would_outlast_its_terms() {
+    let mut shop = Shop::open().await;
+    shop.restart_with_clocks([-1_200_000; 2]).await;
+    let refusal = shop.post("/v1/invoices", "k", json!({"amount": "1"})).await;
+    assert!(refusal["detail"].to_string().contains("clock"), "{refusal}");
+}
+
+/// It might be a period that has not ended, and everything would then be recorded after it.
+#[tokio::test]
+async fn no_period_is_closed_on_the_word_of_this_clock_alone() {
+    let mut shop = Shop::open().await;
+    let statement = |time: u64| {
+        let time = Timestamp::from_millisecond(time as i64).unwrap();
+        format!("/v1/statement.csv?from=2020-01-01&until={time}")
+    };
+    let closed = statement(now() - HOUR_MS);
+    let given = shop.text(&closed).await;
+    for gateway in &shop.gateways {
+        gateway.hides_clocks.store(true, Relaxed);
+    }
+    shop.restart().await;
+    shop.linger().await;
+    assert_eq!(shop.text(&closed).await, given);
+    assert!(shop.text(&statement(now())).await.contains("catching_up"));
 }

@@ -1,9 +1,6 @@
 //! A send log that is damaged or lost is not believed, and a halt is never lost.
 
-use crate::{
-    gateway::Committee,
-    shop::{Shop, eventually},
-};
+use crate::shop::{Shop, eventually};
 use lantern_merchant::{Merchant, records::Amount};
 use lantern_protocol::MAX_RUN;
 use serde_json::json;
@@ -96,7 +93,7 @@ async fn a_halt_by_command_survives_a_restore_and_ends_when_it_is_resumed() {
 /// The books and the log go back. Nothing shows whether a gateway has kept a transfer that was signed meanwhile.
 #[tokio::test]
 async fn resuming_after_a_loss_opens_a_lane() {
-    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let mut shop = Shop::funded(10_000).await;
     let backup = shop.back_up().await;
     shop.go_back_to(backup).await;
     shop.lose_outbox();
@@ -126,7 +123,10 @@ async fn resuming_after_a_loss_opens_a_lane() {
 /// U1. A gateway may have kept a longest run. The books go back once more after resuming.
 #[tokio::test]
 async fn resuming_after_a_loss_is_safe_where_no_lane_can_open() {
-    let mut shop = Shop::funded(10_000).await;
+    let mut shop = crate::thaws::with_a_stake_beside_a_deadlock().await;
+    let next = shop.get("/v1/treasury").await["next_sequence"]
+        .as_u64()
+        .unwrap();
     let backup = shop.back_up().await;
     shop.insist("/v1/treasury/halt", "k", json!({})).await;
     let path = shop.withdraw("kept", 200).await;
@@ -134,7 +134,8 @@ async fn resuming_after_a_loss_is_safe_where_no_lane_can_open() {
     shop.committee.holds_transfers.send_replace(true);
     shop.reboot().await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
-    let first = eventually(async || shop.committee.seen.borrow().iter().next().copied()).await;
+    let seen = || shop.committee.seen.borrow().clone();
+    let first = eventually(async || seen().into_iter().find(|it| it.sequence == next)).await;
     assert_eq!(
         first.recipient, first.sender,
         "a payout was signed beside a forgotten transfer"
@@ -145,9 +146,9 @@ async fn resuming_after_a_loss_is_safe_where_no_lane_can_open() {
     shop.start().await;
     assert_eq!(
         shop.once(&path, "status", "confirmed").await["sequence"],
-        MAX_RUN
+        next + MAX_RUN as u64
     );
-    assert_eq!(shop.sent(), [200]);
+    assert_eq!(shop.sent(), [100, 50, 200]);
     shop.assert_balanced().await;
 }
 
@@ -155,7 +156,7 @@ async fn resuming_after_a_loss_is_safe_where_no_lane_can_open() {
 #[tokio::test]
 async fn a_halt_by_command_counts_from_another_machine_and_for_a_log_that_never_had_a_witness() {
     for is_elsewhere in [true, false] {
-        let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+        let mut shop = Shop::funded(10_000).await;
         shop.config.disk_never_goes_back = true;
         shop.stop().await;
         let machine = if is_elsewhere {
@@ -182,7 +183,7 @@ async fn a_halt_by_command_counts_from_another_machine_and_for_a_log_that_never_
 
 #[tokio::test]
 async fn resuming_opens_a_lane_if_a_trusted_disk_was_halted_by_command_after_a_boot() {
-    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let mut shop = Shop::funded(10_000).await;
     shop.config.disk_never_goes_back = true;
     for (key, lane) in [("after a reboot", 0), ("after a restore", 1)] {
         let backup = shop.back_up().await;

@@ -84,7 +84,7 @@ async fn the_daily_limit_does_not_start_again_at_midnight() {
 /// Z420.
 #[tokio::test]
 async fn a_payout_is_not_signed_until_a_quorum_has_answered_about_its_recipient() {
-    let shop = Shop::funded_on(crate::gateway::Committee::thawing(), 1_000).await;
+    let shop = Shop::funded_on(crate::gateway::Committee::new("test"), 1_000).await;
     let slow = key(9).address();
     shop.committee.unreadable.send_replace(Some(slow));
     let terms = json!({"payment": shop.get("/v1/payments").await[0]["id"], "amount": "300"});

@@ -1,13 +1,12 @@
 //! What a gateway says of an account's lanes, worked out from the committee's ledger.
 
-use crate::gateway::{Committee, key};
+use crate::gateway::{Committee, Gateway, key};
 use axum::{
     Json, Router,
     extract::{Path, State},
     routing::{get, post},
 };
 use lantern_protocol::*;
-use std::sync::Arc;
 
 /// A read whose answer is kept back, so that it is old when it arrives.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -36,8 +35,13 @@ impl Committee {
             .subscribe()
             .wait_for(|it| *it != Some(query.account))
             .await;
-        let ledger: Vec<_> = self.ledger.borrow().values().copied().collect();
-        let fresh = counters(&ledger, query);
+        let fresh = {
+            let (settled, undecided, _places) = self.settled();
+            LaneCounters {
+                undecided,
+                ..counters(&settled, query)
+            }
+        };
         if *self.slow_read.borrow() == SlowRead::NextOf(query.lane) {
             self.slow_read.send_replace(SlowRead::Kept(query, fresh));
         }
@@ -56,8 +60,9 @@ impl Committee {
     }
 }
 
-pub fn routes<S>(committee: Arc<Committee>) -> Router<S> {
-    let look = async |State(committee): State<Arc<Committee>>, Path(address): Path<Address>| {
+pub fn routes() -> Router<Gateway> {
+    let look = async |State(Gateway { committee, .. }): State<Gateway>,
+                      Path(address): Path<Address>| {
         Json(api::LanesView {
             verified: false,
             address,
@@ -69,7 +74,6 @@ pub fn routes<S>(committee: Arc<Committee>) -> Router<S> {
     Router::new()
         .route("/v1/reads/lane", post(read))
         .route("/v1/accounts/{address}/lanes", get(look))
-        .with_state(committee)
 }
 
 fn counters(ledger: &[Transfer], query: LaneQuery) -> LaneCounters {
@@ -110,10 +114,16 @@ fn counters(ledger: &[Transfer], query: LaneQuery) -> LaneCounters {
 }
 
 async fn read(
-    State(committee): State<Arc<Committee>>,
+    State(Gateway {
+        committee,
+        holds_reads,
+        ..
+    }): State<Gateway>,
     Json(query): Json<LaneQuery>,
 ) -> Json<LaneProof> {
+    _ = (committee.defers_reads.subscribe().wait_for(|it| !it)).await;
     let counters = committee.answer(query).await;
+    _ = (holds_reads.subscribe().wait_for(|holds| !holds)).await;
     let result = LaneResult {
         leaves: 1,
         root: merkle::leaf(&encode(&(query, counters))),

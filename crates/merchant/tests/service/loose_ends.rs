@@ -26,7 +26,7 @@ async fn a_withdrawal_that_came_back_before_its_request_was_repeated_is_its_cust
         "r",
         Slot {
             sender: shop.config.account,
-            sequence: 0,
+            sequence: shop.first_slot(),
         },
     );
     let back = Transfer {
@@ -34,7 +34,8 @@ async fn a_withdrawal_that_came_back_before_its_request_was_repeated_is_its_cust
         ..shop.transfer(&reference.to_string(), 300)
     };
     shop.show(&shop.committee.certify(back, now()));
-    shop.once("/v1/account", "received", "1300").await;
+    let received = (1300 + shop.first_slot()).to_string();
+    shop.once("/v1/account", "received", &received).await;
 
     shop.insist("/v1/payouts", "w", request).await;
     let deposits = async |shop: &Shop| {
@@ -70,7 +71,8 @@ async fn a_withdrawal_that_came_back_and_was_refunded_is_not_credited_too() {
         withdraw(&shop).await;
         shop.go_back_to(backup).await;
         shop.lose_outbox();
-        let returns = [0, 1].map(|sequence| {
+        let returns = [0, 1].map(|nth| {
+            let sequence = shop.first_slot() + nth;
             let reference = refund_id("r", Slot { sender, sequence }).to_string();
             shop.committee
                 .certify(shop.transfer(&reference, 300), now())
@@ -78,7 +80,7 @@ async fn a_withdrawal_that_came_back_and_was_refunded_is_not_credited_too() {
         let reference = refund_id("r", returns[0].transfer().slot());
         let refund = Transfer {
             sender,
-            sequence: 2,
+            sequence: shop.first_slot() + 2,
             recipient,
             amount: 300,
             reference,
@@ -89,7 +91,9 @@ async fn a_withdrawal_that_came_back_and_was_refunded_is_not_credited_too() {
 
         let show = async || {
             returns.iter().for_each(|it| shop.show(it));
-            shop.once("/v1/account", "received", "1600").await;
+            let received = 1600 + shop.first_slot();
+            shop.once("/v1/account", "received", &received.to_string())
+                .await;
         };
         if is_feed_first {
             show().await;

@@ -674,7 +674,9 @@ async fn what_an_old_disk_may_have_forgotten_is_not_denied() {
         assert_eq!(shop.get(&forgotten).await["code"], code);
         shop.go_back_to(backup).await;
         shop.start().await;
-        assert_eq!(shop.get(&forgotten).await["code"], code);
+        // The books have yet to learn that resuming closed their lane.
+        let answer = async || Some(shop.get(&forgotten).await).filter(|it| it["retry"] != true);
+        assert_eq!(eventually(answer).await["code"], code);
     }
 }
 
@@ -1046,8 +1048,10 @@ async fn a_cancelled_refund_is_not_revived_by_a_repeat_or_an_approval() {
     assert_eq!(repeat["code"], "catching_up");
 
     // By resuming, the operator says that it was not cancelled.
-    shop.act("/v1/treasury", "resume").await;
-    shop.post_as(&finance, &approve, "k", json!({})).await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.lane_once(1).await;
+    let approval = async || shop.post_as(&finance, &approve, "k", json!({})).await;
+    eventually(async || approval().await["code"].is_null().then_some(())).await;
     shop.once(&refund, "status", "confirmed").await;
 }
 
@@ -1147,7 +1151,8 @@ async fn cancelled_across_a_commit(signs: &'static [&str]) -> Option<(Value, Vec
     if !shop.is_on_postgres() {
         return None;
     }
-    let url = shop.config.database.clone();
+    // A process that finds new books signs no proof, so its first plan is the payout's.
+    let url = shop.new_database().await;
     let server = url.split(['@', '/']).nth(3).unwrap();
     let step = watch::Sender::new(Step::Open);
     let link = stepping_link_to(server.into(), signs, step.clone()).await;
@@ -1423,7 +1428,8 @@ async fn a_planned_sweep_is_sent_once_or_stays_cancelled() {
         if !shop.is_on_postgres() {
             return;
         }
-        let gate = "ALTER TABLE outbox ADD CONSTRAINT gate CHECK (id < 0)";
+        // Only the proof passes.
+        let gate = "ALTER TABLE outbox ADD CONSTRAINT gate CHECK (id < 1)";
         shop.execute(gate).await;
         shop.config.cold = Some(lantern_merchant::Cold {
             account: key(6).address(),
@@ -1435,12 +1441,13 @@ async fn a_planned_sweep_is_sent_once_or_stays_cancelled() {
             shop.stop().await;
             shop.start_as(name).await;
             let has_planned = async || {
+                (shop.get("/v1/treasury").await["next_sequence"] == 1).then_some(())?;
                 let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
                 let plans = sqlx::query("SELECT FROM history_cursors WHERE id LIKE 'plan %'");
                 (plans.fetch_all(&mut db).await.unwrap().len() == count).then_some(())
             };
             eventually(has_planned).await;
-            sweeps.push(path_of(&shop.get("/v1/payouts?pending=true").await[0]));
+            sweeps.push(path_of(&shop.get("/v1/payouts?kind=sweep").await[0]));
         }
         assert!(sweeps.iter().all(|sweep| *sweep == sweeps[0]));
         shop.act("/v1/treasury", "halt").await;
@@ -1926,70 +1933,4 @@ async fn a_look_that_began_before_the_loss_was_noted_does_not_revive_a_cancelled
     let (answer, ()) = tokio::join!(shop.get(&payout), retire);
     assert_eq!(answer["code"], "catching_up", "{answer}");
     shop.assert_halts_for(&payout).await;
-}
-
-/// This much of Z50 is open, with the log in files.
-#[tokio::test]
-#[should_panic(expected = "a cancelled payout is pending again")]
-async fn a_cancellation_holds_though_a_trusted_disk_goes_back() {
-    let (mut shop, path) = Shop::with_a_waiting_payout().await;
-    shop.config.disk_never_goes_back = true;
-    let snapshot = shop.snapshot().await;
-    shop.cancel(&path).await;
-    shop.roll_back(snapshot).await;
-    shop.reboot().await;
-    assert_eq!(
-        shop.once(&path, "kind", "withdrawal").await["status"],
-        "cancelled",
-        "a cancelled payout is pending again"
-    );
-}
-
-/// This much of Z118 is open, with the log in files.
-#[tokio::test]
-#[should_panic(expected = "a payout that was cancelled elsewhere is pending")]
-async fn a_cancellation_on_another_machine_holds_on_the_first() {
-    let (mut shop, path) = Shop::with_a_waiting_payout().await;
-    let snapshot = shop.last_snapshot().await;
-    let (_memory, first) = shop.start_elsewhere().await;
-    shop.cancel(&path).await;
-    shop.roll_back(snapshot).await;
-    shop.config.witnesses = first;
-    shop.start().await;
-    let payout = eventually(async || shop.get("/v1/payouts").await.get(0).cloned()).await;
-    assert_eq!(
-        payout["status"], "cancelled",
-        "a payout that was cancelled elsewhere is pending"
-    );
-}
-
-/// U5 is open. The copy boots from an image of a disk that is said never to go back.
-#[tokio::test]
-#[should_panic(expected = "a copy signed a rival")]
-async fn a_copy_with_its_log_in_files_signs_no_rival() {
-    let mut shop = Shop::funded(1_000).await;
-    shop.config.disk_never_goes_back = true;
-    let image = shop.snapshot().await;
-    shop.pocket("first", 200).await;
-    shop.roll_back(image).await;
-    shop.reboot().await;
-    let second = shop.withdraw("second", 300).await;
-    assert_ne!(
-        shop.once(&second, "status", "signed").await["sequence"],
-        0,
-        "a copy signed a rival"
-    );
-}
-
-/// U40 is open, with the log in files.
-#[tokio::test]
-#[should_panic(expected = "a reboot needs an operator")]
-async fn a_service_with_its_log_in_files_signs_after_a_reboot() {
-    let mut shop = Shop::funded(1_000).await;
-    shop.reboot().await;
-    assert_eq!(
-        shop.state_once_learnt().await,
-        "signing",
-        "a reboot needs an operator"
-    );
 }

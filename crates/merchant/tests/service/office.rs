@@ -427,7 +427,7 @@ async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
         shop.post("/v1/refunds", "a", order).await["status"],
         "confirmed"
     );
-    assert_eq!(shop.paid("b", 100).await["sequence"], 1);
+    assert_eq!(shop.paid("b", 100).await["sequence"], 2);
     shop.assert_balanced().await;
 }
 

@@ -268,14 +268,15 @@ async fn a_refund_survives_a_crash_and_is_sent_once() {
         .values()
         .filter(|transfer| transfer.recipient == key(9).address())
         .map(|transfer| transfer.amount);
-    assert_eq!((ledger.len(), returned.sum()), (3, 700u64));
+    assert_eq!((shop.sent().len(), returned.sum()), (2, 700u64));
 
     let statement = shop.text("/v1/statement.csv").await;
     let rows: Vec<_> = csv::Reader::from_reader(statement.as_bytes())
         .records()
         .map(Result::unwrap)
         .collect();
-    let rows: Vec<_> = rows.iter().map(|row| (&row[1], &row[4], &row[6])).collect();
+    let rows = rows.iter().filter(|row| &row[1] != "upkeep");
+    let rows: Vec<_> = rows.map(|row| (&row[1], &row[4], &row[6])).collect();
     let order = "'=1,\"2\"";
     assert_eq!(
         rows,

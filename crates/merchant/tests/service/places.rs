@@ -22,6 +22,11 @@ impl Places {
         self.reads.insert(root, self.slots.len() as u64);
     }
 
+    /// How many reads have been made.
+    pub fn reads(&self) -> usize {
+        self.reads.len()
+    }
+
     /// Every validator restarts.
     pub fn restart(&mut self) {
         *self = Self {

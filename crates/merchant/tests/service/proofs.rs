@@ -221,48 +221,78 @@ async fn a_slow_feed_does_not_put_later_invoices_in_doubt_while_money_is_missing
     assert_eq!(shop.verdict(&later).await["status"], "expired");
 }
 
-/// U15 is open.
+/// An overdue invoice whose payment is blocked, and its receipt. Beside it are two unpaid ones, of 10.00 and 10.01.
+async fn with_a_blocked_payment(shop: &Shop) -> ([String; 3], Receipt) {
+    shop.committee.are_blocked.store(true, Relaxed);
+    shop.committee.defers_reads.send_replace(true);
+    let [id, unpaid] = [shop.invoice(1).await, shop.invoice(1).await];
+    let terms = serde_json::json!({"amount": "1001", "expires_in": 1});
+    let dearer = shop.post("/v1/invoices", "k", terms).await;
+    let receipt = (shop.committee).certify(shop.freeze(&id), shop.created_at(&id).await);
+    shop.committee.defers_reads.send_replace(false);
+    ([id, unpaid, dearer["id"].as_str().unwrap().into()], receipt)
+}
+
+/// U15. A liar says that its list lacks the whole supply.
 #[tokio::test]
-#[should_panic(expected = "an invoice that was paid in time expired")]
 async fn a_blocked_payment_whose_receipt_is_withheld_holds_its_invoice() {
     let shop = Shop::open().await;
-    shop.committee.are_blocked.store(true, Relaxed);
-    shop.hold_all_reads(true);
+    shop.committee.liars_unlisted.send_replace(u64::MAX);
+    let ([id, unpaid, _], receipt) = with_a_blocked_payment(&shop).await;
+    assert_eq!(shop.verdict(&id).await["hold"], "unreconciled");
+    assert_eq!(shop.verdict(&unpaid).await["status"], "expired");
+    shop.show(&receipt);
+    shop.invoice_once(&id, "status", "paid").await;
+}
+
+#[tokio::test]
+async fn a_blocked_payment_that_no_gateway_names_holds_each_invoice_that_it_could_pay() {
+    let shop = Shop::open().await;
+    shop.linger().await;
+    shop.gateways
+        .iter()
+        .for_each(|it| it.is_old.store(true, Relaxed));
+    let ([id, unpaid, dearer], _) = with_a_blocked_payment(&shop).await;
+    for held in [&id, &unpaid] {
+        assert_eq!(shop.verdict(held).await["hold"], "unreconciled");
+    }
+    shop.invoice_once(&dearer, "status", "expired").await;
+
+    shop.gateways[1].is_old.store(false, Relaxed);
+    shop.invoice_once(&unpaid, "status", "expired").await;
+    assert_eq!(shop.verdict(&id).await["status"], "open");
+}
+
+/// Z4221.
+#[tokio::test]
+async fn a_payment_that_settles_between_a_read_and_its_list_is_not_passed_over() {
+    let mut shop = Shop::keyless().await;
+    shop.committee.defers_reads.send_replace(true);
     let id = shop.invoice(1).await;
-    shop.committee
-        .certify(shop.freeze(&id), shop.created_at(&id).await);
-    assert_eq!(
-        shop.verdict(&id).await["status"],
-        "open",
-        "an invoice that was paid in time expired"
-    );
-}
-
-/// Z170.
-#[tokio::test]
-async fn an_old_payment_does_not_stand_in_for_a_hidden_deposit() {
-    assert_hidden_deposit_is_reported(false).await;
-}
-
-/// This much of Z170 is open.
-#[tokio::test]
-#[should_panic(expected = "a hidden deposit went unreported")]
-async fn an_old_payment_that_validators_cannot_place_does_not_stand_in_for_a_hidden_deposit() {
-    assert_hidden_deposit_is_reported(true).await;
-}
-
-async fn assert_hidden_deposit_is_reported(validators_restart: bool) {
-    let (mut shop, old) = Shop::with_an_opening_balance().await;
-    let link = shop
-        .insist(
-            "/v1/deposit-links",
-            "k",
-            serde_json::json!({"customer": "alice"}),
-        )
-        .await;
+    let opened = shop.created_at(&id).await;
+    shop.committee.certify(shop.freeze(&id), opened);
     shop.stop().await;
-    shop.committee
-        .certify(shop.transfer(link["id"].as_str().unwrap(), 5000), now());
+    shop.committee.defers_reads.send_replace(false);
+    eventually(async || (now() > opened + 2_000).then_some(())).await;
+
+    shop.hold_all_reads(true);
+    let reads = || shop.committee.places.lock().unwrap().reads();
+    let before = reads();
+    shop.start().await;
+    let reads = || shop.committee.places.lock().unwrap().reads();
+    eventually(async || (reads() > before).then_some(())).await;
+    shop.committee.undecided.send_replace(Vec::new());
+    assert_eq!(shop.verdict(&id).await["hold"], "payment_missing");
+}
+
+/// A deposit of 50.00 is hidden, while a feed shows the opening balance's 50.00. Gives the deposit's receipt.
+async fn with_a_covered_deposit(validators_restart: bool) -> (Shop, Receipt) {
+    let (mut shop, old) = Shop::with_an_opening_balance().await;
+    let customer = serde_json::json!({"customer": "alice"});
+    let link = shop.insist("/v1/deposit-links", "k", customer).await;
+    shop.stop().await;
+    let deposit = shop.transfer(link["id"].as_str().unwrap(), 5000);
+    let deposit = shop.committee.certify(deposit, now());
     if validators_restart {
         shop.committee.places.lock().unwrap().restart();
     }
@@ -270,11 +300,60 @@ async fn assert_hidden_deposit_is_reported(validators_restart: bool) {
     shop.start().await;
     shop.once("/v1/account", "received", "5000").await;
     shop.linger().await;
+    (shop, deposit)
+}
+
+/// Z170.
+#[tokio::test]
+async fn an_old_payment_does_not_stand_in_for_a_hidden_deposit() {
+    let account = with_a_covered_deposit(false)
+        .await
+        .0
+        .get("/v1/account")
+        .await;
     assert_eq!(
-        shop.get("/v1/account").await["missing"],
-        "5000",
-        "a hidden deposit went unreported"
+        [&account["missing"], &account["may_be_missing"]],
+        ["5000", "0"]
     );
+}
+
+/// The doubt outlasts a restart, and ends when the deposit is found, or is given up.
+#[tokio::test]
+async fn an_old_payment_that_validators_cannot_place_does_not_stand_in_for_a_hidden_deposit() {
+    let play = async |is_found: bool| {
+        let (mut shop, deposit) = with_a_covered_deposit(true).await;
+        shop.restart().await;
+        shop.linger().await;
+        assert_eq!(shop.get("/v1/account").await["may_be_missing"], "5000");
+        shop.says_once("/health", "may be covering").await;
+        let unpaid = shop.invoice(1).await;
+        shop.invoice_once(&unpaid, "status", "expired").await;
+
+        if is_found {
+            shop.show(&deposit);
+        } else {
+            shop.stop().await;
+            shop.config.opening_balance += 5000;
+            shop.pay(NO_REFERENCE, 700);
+            shop.start().await;
+        }
+        shop.linger().await;
+        shop.says_once("/health", "ok\n").await;
+        assert_eq!(shop.get("/v1/account").await["may_be_missing"], "0");
+    };
+    tokio::join!(play(true), play(false));
+}
+
+#[tokio::test]
+async fn what_is_paid_between_init_and_the_first_start_raises_no_doubt() {
+    let (mut shop, _) = Shop::with_an_opening_balance().await;
+    shop.go_back_to(shop.new_database().await).await;
+    shop.lose_outbox();
+    shop.pay(NO_REFERENCE, 700);
+    shop.start().await;
+    shop.once("/v1/account", "received", "700").await;
+    shop.linger().await;
+    assert_eq!(shop.get("/v1/account").await["may_be_missing"], "0");
 }
 
 /// The ledger loses a payment of `amount` for good, and then an invoice for 10.00 is paid, which no feed shows.

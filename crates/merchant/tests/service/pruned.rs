@@ -1,7 +1,7 @@
 //! Payouts whose slots settled while the service was down, and whose receipts nobody has kept.
 
 use crate::{
-    gateway::{Committee, key, now},
+    gateway::{key, now},
     shop::{NO_REFERENCE, Shop, eventually},
 };
 use lantern_client::Wallet;
@@ -30,12 +30,20 @@ pub async fn settle_unseen(shop: &mut Shop, winner: fn(Transfer) -> Transfer) ->
     let (path, own) = sign_and_stop(shop).await;
     shop.committee.certify(winner(own), now());
     prune_first_slot(shop);
+    shop.committee.pruned_below.send_replace(own.sequence + 1);
     shop.committee.holds_transfers.send_replace(false);
     shop.start().await;
 
-    let is_news = |event: &Value| event == "payout.stuck" || event == "payout.confirmed";
-    let news = eventually(async || shop.events().await.into_iter().find(is_news)).await;
-    assert_eq!(news, "payout.stuck");
+    let is_news = |event: &&Value| event["body"]["data"]["kind"] == "withdrawal";
+    let news = async || {
+        shop.get("/v1/events")
+            .await
+            .as_array()?
+            .iter()
+            .find(is_news)
+            .cloned()
+    };
+    assert_eq!(eventually(news).await["body"]["type"], "payout.stuck");
     path
 }
 
@@ -112,7 +120,8 @@ async fn a_rival_of_the_same_amount_is_not_taken_for_the_payout_and_a_late_recei
     let path = settle_unseen(&mut shop, to_another).await;
 
     shop.committee.pruned_below.send_replace(0);
-    assert_eq!(shop.once(&path, "status", "confirmed").await["sequence"], 1);
+    // A proof comes between.
+    assert_eq!(shop.once(&path, "status", "confirmed").await["sequence"], 2);
     assert_eq!(shop.sent(), [100, 100]);
     shop.assert_balanced().await;
 }
@@ -164,7 +173,9 @@ async fn a_write_off_does_not_confirm_a_payout_whose_rival_had_the_same_amount()
     let path = settle_unseen(&mut shop, to_another).await;
     write_off(&shop).await;
     assert_in_doubt(&shop, &path).await;
-    assert!(!shop.events().await.contains(&json!("payout.confirmed")));
+    let confirmed = shop.get("/v1/events?type=payout.confirmed").await;
+    let is_proof = |event: &Value| event["body"]["data"]["kind"] == "upkeep";
+    assert!(confirmed.as_array().unwrap().iter().all(is_proof));
 
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.paid("b", 200).await;
@@ -175,8 +186,8 @@ async fn a_write_off_does_not_confirm_a_payout_whose_rival_had_the_same_amount()
         resolve(&shop, &approver, &path, false).await["vouched_as"],
         "unpaid"
     );
-    shop.once(&path, "status", "confirmed").await;
-    assert_eq!(resolve(&shop, &approver, &path, false).await["sequence"], 2);
+    let confirmed = shop.once(&path, "status", "confirmed").await;
+    assert_eq!(resolve(&shop, &approver, &path, false).await, confirmed);
     assert_eq!(shop.sent(), [100, 200, 100]);
     shop.assert_balanced().await;
 }
@@ -198,7 +209,8 @@ async fn a_receipt_that_turns_up_after_a_write_off_confirms_its_payout() {
 async fn write_off_again(shop: &Shop) {
     eventually(async || {
         let treasury = shop.act("/v1/treasury", "write-off").await;
-        (treasury["next_sequence"].as_u64() > Some(0)).then_some(())
+        let kept_from = *shop.committee.pruned_below.borrow();
+        (treasury["next_sequence"].as_u64() >= Some(kept_from)).then_some(())
     })
     .await;
 }
@@ -279,7 +291,7 @@ fn open_lane(shop: &Shop, kept: u128) {
 
 #[tokio::test]
 async fn a_write_off_ends_the_learning_of_a_lane_that_closed_with_a_payout_in_it() {
-    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let mut shop = Shop::funded(10_000).await;
     let (path, own) = sign_and_stop(&mut shop).await;
     shop.committee.certify(
         Transfer {
@@ -297,7 +309,7 @@ async fn a_write_off_ends_the_learning_of_a_lane_that_closed_with_a_payout_in_it
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.paid("b", 200).await;
     assert_in_doubt(&shop, &path).await;
-    assert_eq!(shop.sent(), [50, 1, 1, 200]);
+    assert_eq!(shop.sent(), [50, 200]);
     let statement = shop.statement().await;
     let sent = statement.iter().map(|(_, units)| units.min(&0));
     assert_eq!(sent.sum::<i64>(), -252);
@@ -305,7 +317,7 @@ async fn a_write_off_ends_the_learning_of_a_lane_that_closed_with_a_payout_in_it
 
 #[tokio::test]
 async fn a_write_off_counts_a_held_payout_that_won_after_its_lane_had_closed() {
-    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let mut shop = Shop::funded(10_000).await;
     let (path, own) = sign_and_stop(&mut shop).await;
     open_lane(&shop, 100);
     prune_first_slot(&shop);
@@ -321,7 +333,7 @@ async fn a_write_off_counts_a_held_payout_that_won_after_its_lane_had_closed() {
     assert_in_doubt(&shop, &path).await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.paid("b", 200).await;
-    assert_eq!(shop.sent(), [100, 1, 1, 200]);
+    assert_eq!(shop.sent(), [100, 200]);
     let statement = shop.statement().await;
     let sent = statement.iter().map(|(_, units)| units.min(&0));
     assert_eq!(sent.sum::<i64>(), -302);
@@ -329,7 +341,7 @@ async fn a_write_off_counts_a_held_payout_that_won_after_its_lane_had_closed() {
 
 #[tokio::test]
 async fn a_write_off_does_not_free_a_payout_that_a_rival_may_have_paid() {
-    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let mut shop = Shop::funded(10_000).await;
     let approver = shop.add_key("finance", &[Scope::Approve]).await;
     shop.insist("/v1/treasury/halt", "k", json!({})).await;
     let path = shop.withdraw("a", 100).await;
@@ -360,7 +372,7 @@ async fn a_write_off_does_not_free_a_payout_that_a_rival_may_have_paid() {
         resolve(&shop, &approver, &path, true).await["status"],
         "confirmed"
     );
-    assert_eq!(shop.sent(), [100, 1, 1, 200]);
+    assert_eq!(shop.sent(), [100, 200]);
 }
 
 /// Another copy of the service pays a payout of 1.00, and neither its signature nor its receipt is left. Gives its path.
@@ -470,7 +482,7 @@ async fn the_word_that_a_payout_was_not_paid_does_not_approve_it() {
 /// These books signed it for slot 1. Another copy paid it in slot 0, which left the lane nothing for ours.
 #[tokio::test]
 async fn a_payout_that_a_written_off_slot_made_void_is_not_signed_again() {
-    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let mut shop = Shop::funded(10_000).await;
     shop.committee.holds_transfers.send_replace(true);
     // They wait for funds, and so are signed as one run.
     for key in ["a", "b"] {

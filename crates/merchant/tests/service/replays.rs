@@ -36,7 +36,7 @@ async fn link_of_alice(shop: &Shop) -> Value {
 
 /// A shop whose books and log have both lost a deposit link, and that link's id.
 async fn with_a_forgotten_link() -> (Shop, String) {
-    let mut shop = Shop::funded_on(crate::gateway::Committee::thawing(), 1_000).await;
+    let mut shop = Shop::funded_on(crate::gateway::Committee::new("test"), 1_000).await;
     let backup = shop.back_up().await;
     let id = link_of_alice(&shop).await["id"].as_str().unwrap().into();
     shop.go_back_to(backup).await;

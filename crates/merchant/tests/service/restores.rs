@@ -513,7 +513,8 @@ async fn books_that_are_made_anew_beside_an_old_send_log_pay_nothing_again() {
 /// Z1032.
 #[tokio::test]
 async fn a_power_cut_before_an_entry_spoils_no_earlier_backup() {
-    let mut shop = Shop::open().await;
+    // Resuming opens a lane, which takes funds.
+    let mut shop = Shop::funded(1_000).await;
     shop.invoice(900).await;
     let backup = shop.back_up().await;
     // A start's own entries are out of the way.

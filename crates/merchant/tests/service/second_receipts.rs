@@ -50,6 +50,7 @@ async fn it_marks_an_expired_invoice_as_overlooked_unless_the_money_has_gone_bac
     };
     for (is_refunded, exception) in [(false, "overlooked"), (true, "late")] {
         let (id, early) = paid_in_time_and_dated_late(&shop).await;
+        shop.act(&format!("/v1/invoices/{id}"), "cancel").await;
         shop.invoice_once(&id, "status", "expired").await;
         if is_refunded {
             let refund = json!({"payment": shop.payment_of(&id).await});
@@ -73,7 +74,8 @@ async fn refund_late_leaves_a_price_that_may_have_been_paid_in_time() {
     let (id, early) = paid_in_time_and_dated_late(&shop).await;
     shop.client = connected;
     shop.restart().await;
-    shop.invoice_once(&id, "status", "expired").await;
+    assert_eq!(shop.verdict(&id).await["hold"], "unreconciled");
+    shop.act(&format!("/v1/invoices/{id}"), "cancel").await;
     shop.go_back_to(backup).await;
     shop.start().await;
 
@@ -124,13 +126,17 @@ async fn an_invoice_does_not_expire_though_a_liar_answers_first_every_time() {
     assert_eq!(verdict(&mut shop, &id).await["status"], "paid");
 }
 
-/// This much of Z1875 is open.
+/// It is not known to be late, and so is held. That is for a person, but fails no check, and ends with its refund.
 #[tokio::test]
-#[should_panic(expected = "a liar made it late")]
 async fn an_invoice_does_not_expire_though_every_gateway_lies_too() {
     let (mut shop, id, _) = after_a_liar().await;
-    let status = &verdict(&mut shop, &id).await["status"];
-    assert_ne!(status, "expired", "a liar made it late");
+    assert_eq!(verdict(&mut shop, &id).await["hold"], "unreconciled");
+    assert_eq!(shop.get("/v1/invoices?attention=true").await[0]["id"], id);
+    shop.says_once("/health", "ok\n").await;
+
+    let refund = json!({"payment": shop.payment_of(&id).await});
+    shop.insist("/v1/refunds", "k", refund).await;
+    shop.invoice_once(&id, "status", "expired").await;
 }
 
 /// Z3310.

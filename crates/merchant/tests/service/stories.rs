@@ -132,7 +132,8 @@ impl Story {
         held.retain(|transfer| !ledger.contains_key(&transfer.slot()));
         held.sort_by_key(Transfer::slot);
         if let Some((first, rest)) = held.split_first() {
-            let credits = ledger.values().filter(|it| it.recipient == config.account);
+            let credits = (ledger.values())
+                .filter(|it| it.recipient == config.account && !committee.is_upkeep(it));
             let spent = self.shop.sent().into_iter();
             let spent: u64 = spent.chain(rest.iter().map(|it| it.amount)).sum();
             let by_hand = Transfer {

@@ -1,7 +1,7 @@
 //! Thaws that race: with a slow read, a rival opening, a twin or a restore.
 
 use crate::{
-    gateway::{Committee, key, now},
+    gateway::{key, now},
     shop::{Shop, eventually, path_of},
 };
 use lantern_protocol::Transfer;
@@ -35,7 +35,7 @@ impl Shop {
 
 #[tokio::test]
 async fn a_read_from_before_its_lane_closed_frees_no_held_payout() {
-    let shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let shop = Shop::funded(10_000).await;
     shop.paid("in lane 0", 300).await;
     shop.open_lane(0).await;
     shop.paid("in lane 1", 200).await;
@@ -43,7 +43,8 @@ async fn a_read_from_before_its_lane_closed_frees_no_held_payout() {
 
     shop.committee.slow_a_read_of(1).await;
     let reserve = shop.committee.network.parameters().reserve;
-    let base = shop.sent().iter().sum::<u64>() + 100 + 2 * reserve;
+    // The opening of lane 1 paid one unit.
+    let base = shop.sent().iter().sum::<u64>() + 1 + 100 + 2 * reserve;
     let opening = Transfer::opening(shop.config.account.lane(2), base.into());
     shop.committee.certify(opening, now());
     shop.open_lane(1).await;
@@ -59,7 +60,7 @@ async fn a_read_from_before_its_lane_closed_frees_no_held_payout() {
 
 #[tokio::test]
 async fn an_opening_that_settles_just_after_it_seemed_stuck_is_not_followed_by_another() {
-    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let mut shop = Shop::funded(10_000).await;
     shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
     shop.restart().await;
     shop.committee.holds_transfers.send_replace(true);
@@ -87,14 +88,12 @@ async fn go_back_in_mid_thaw(shop: &mut Shop, backup: String) {
     shop.once(&later, "status", "confirmed").await;
     shop.paid("first", 200).await;
     assert_eq!(shop.get("/v1/treasury").await["lane"], 1);
-    let mut sent = shop.sent();
-    sent.retain(|&amount| amount > 1);
-    assert_eq!(sent, [200, 300]);
+    assert_eq!(shop.sent(), [200, 300]);
 }
 
 #[tokio::test]
 async fn books_that_go_back_in_mid_thaw_finish_the_same_opening() {
-    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let mut shop = Shop::funded(10_000).await;
     let backup = shop.back_up().await;
     shop.paid("first", 200).await;
     shop.committee.holds_transfers.send_replace(true);
@@ -104,7 +103,7 @@ async fn books_that_go_back_in_mid_thaw_finish_the_same_opening() {
 
 #[tokio::test]
 async fn twins_on_one_table_sign_one_opening_though_one_goes_back_in_mid_thaw() {
-    let shop = Shop::funded_on(Committee::thawing(), 10_000);
+    let shop = Shop::funded(10_000);
     let Some(mut shop) = Shop::moved_to_a_table(shop).await else {
         return;
     };
@@ -121,7 +120,7 @@ async fn twins_on_one_table_sign_one_opening_though_one_goes_back_in_mid_thaw() 
 
 #[tokio::test]
 async fn depth_is_bought_where_it_outlasts_the_lane() {
-    let shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let shop = Shop::funded(10_000).await;
     let [lasting, passing] = [0, 1].map(|lane| shop.config.account.lane(lane).stake_address());
     shop.open_lane(0).await;
     shop.paid("in lane 1", 200).await;
@@ -150,7 +149,7 @@ async fn stake_in_lane_1(shop: &Shop) -> Value {
 /// H8.
 #[tokio::test]
 async fn a_payout_for_stake_can_be_repeated_after_its_lane_has_closed() {
-    let shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let shop = Shop::funded(10_000).await;
     let terms = stake_in_lane_1(&shop).await;
     shop.open_lane(1).await;
     shop.lane_once(2).await;
@@ -164,10 +163,9 @@ async fn a_payout_for_stake_can_be_repeated_after_its_lane_has_closed() {
     );
 }
 
-/// Z1084.
-#[tokio::test]
-async fn resuming_beside_a_deadlock_keeps_the_lane_that_has_the_stake() {
-    let mut shop = Shop::funded_on(Committee::thawing(), 100_000).await;
+/// A shop whose resuming after a loss can open no lane, since that would leave the stake of lane 1 behind.
+pub async fn with_a_stake_beside_a_deadlock() -> Shop {
+    let mut shop = Shop::funded(100_000).await;
     shop.paid("first", 100).await;
     shop.stop().await;
     let wallet = lantern_client::Wallet::open(&shop.wallet, shop.client.clone()).unwrap();
@@ -182,10 +180,8 @@ async fn resuming_beside_a_deadlock_keeps_the_lane_that_has_the_stake() {
     drop(wallet);
     shop.committee.locks.send_replace(rivals.into());
     let base = 600 + shop.committee.network.parameters().reserve;
-    shop.committee.certify(
-        Transfer::opening(shop.config.account.lane(1), base.into()),
-        now(),
-    );
+    let opening = Transfer::opening(shop.config.account.lane(1), base.into());
+    shop.show(&shop.committee.certify(opening, now()));
     shop.start().await;
     shop.first_hold().await;
     shop.stop().await;
@@ -195,7 +191,13 @@ async fn resuming_beside_a_deadlock_keeps_the_lane_that_has_the_stake() {
     shop.start().await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     stake_in_lane_1(&shop).await;
+    shop
+}
 
+/// Z1084.
+#[tokio::test]
+async fn resuming_beside_a_deadlock_keeps_the_lane_that_has_the_stake() {
+    let mut shop = with_a_stake_beside_a_deadlock().await;
     shop.reboot().await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     let slot = shop.paid("later", 200).await["sequence"].as_u64().unwrap();
@@ -203,9 +205,9 @@ async fn resuming_beside_a_deadlock_keeps_the_lane_that_has_the_stake() {
     assert!(slot > shop.config.account.lane(1).first() + lantern_protocol::MAX_RUN as u64);
 }
 
-/// Bug Z464. A roster has let the account thaw, and only a read tells the service so.
+/// Bug Z464.
 #[tokio::test]
-async fn a_service_that_knows_of_no_roster_finds_a_forgotten_lock_in_a_later_lane() {
+async fn a_service_finds_a_forgotten_lock_in_a_later_lane() {
     let mut shop = Shop::funded(10_000).await;
     shop.insist("/v1/treasury/halt", "k", json!({})).await;
     let path = shop.withdraw("a", 100).await;

@@ -198,12 +198,14 @@ async fn what_is_above_the_ceiling_is_swept_and_the_statement_shows_it() {
         ..shop.transfer(&"0".repeat(32), 1_301)
     };
     shop.show(&shop.committee.certify(refill, now()));
-    shop.once("/v1/account", "received", "2301").await;
+    shop.once("/v1/account", "received", "2302").await;
     shop.once("/v1/treasury", "balance", "500").await;
 
     let lines = [
         ("payment", 1_000),
+        ("upkeep", 1),
         ("refill", 1_301),
+        ("upkeep", -1),
         ("sweep", -300),
         ("sweep", -1_501),
     ];
@@ -301,7 +303,7 @@ async fn a_service_without_the_key_records_what_is_sent_by_hand() {
 
     shop.has_key = true;
     shop.restart().await;
-    assert_eq!(shop.paid("a", 100).await["sequence"], 1);
+    assert_eq!(shop.paid("a", 100).await["sequence"], 2);
 }
 
 #[tokio::test]

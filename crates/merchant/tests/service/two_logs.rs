@@ -104,7 +104,7 @@ async fn cancel_a_beaten_payout(is_signed_in_backup: bool) {
             backup = shop.back_up().await;
         }
         shop.stop().await;
-        shop.beat(0);
+        shop.beat(1);
         shop.start_as("b").await;
         shop.once(&path, "status", "awaiting_funds").await;
         assert_eq!(shop.act(&path, "cancel").await["status"], "cancelled");
@@ -131,6 +131,8 @@ async fn a_cancellation_outranks_a_signature_that_lost_its_slot_before_an_earlie
 {
     let mut shop = Shop::funded(1_000).await;
     shop.client = shop.client.clone().with_timeout(Duration::from_secs(3));
+    // One run takes both, in slots 1 and 2.
+    shop.config.max_in_flight = Some(Amount(5_000));
     shop.restart().await;
     let backup = shop.back_up().await;
     let mut paths = Vec::new();
@@ -140,11 +142,11 @@ async fn a_cancellation_outranks_a_signature_that_lost_its_slot_before_an_earlie
         paths.push(path);
     }
     shop.committee.holds_transfers.send_replace(true);
-    shop.committee.withheld_below.send_replace(1);
-    shop.committee.pruned_below.send_replace(1);
     shop.pay(NO_REFERENCE, 5_000);
     eventually(async || (shop.committee.seen.borrow().len() == 2).then_some(())).await;
-    shop.beat(1);
+    shop.committee.withheld_below.send_replace(2);
+    shop.committee.pruned_below.send_replace(2);
+    shop.beat(2);
     shop.once(&paths[1], "status", "unsigned").await;
     assert_eq!(shop.act(&paths[1], "cancel").await["status"], "cancelled");
     shop.committee.withheld_below.send_replace(0);
@@ -211,6 +213,8 @@ async fn a_payout_that_is_beaten_and_displaced_in_one_write_stays_cancelled() {
 #[tokio::test]
 async fn a_payout_that_a_forgotten_run_paid_in_another_slot_is_not_paid_again() {
     let mut shop = Shop::funded(1_000).await;
+    // One run takes both, in slots 1 and 2.
+    shop.config.max_in_flight = Some(Amount(5_000));
     let finance = shop.add_key("finance", &[Scope::Approve]).await;
     let mut paths = Vec::new();
     for (key, amount) in [("first", 2_000), ("second", 3_000)] {
@@ -222,7 +226,7 @@ async fn a_payout_that_a_forgotten_run_paid_in_another_slot_is_not_paid_again() 
     shop.pay(NO_REFERENCE, 10_000);
     eventually(async || (shop.committee.seen.borrow().len() == 2).then_some(())).await;
     for signed in shop.committee.seen.borrow().iter() {
-        let sequence = 1 - signed.sequence;
+        let sequence = 3 - signed.sequence;
         shop.committee.certify(
             Transfer {
                 sequence,
@@ -253,7 +257,7 @@ async fn a_payout_is_not_forgotten_because_its_slot_was_taken() {
 
     shop.leave("a").await;
     shop.go_back_to(backup).await;
-    shop.beat(0);
+    shop.beat(shop.first_slot());
     shop.start_as("b").await;
     shop.retire_the_absent().await;
     shop.treasury_once("halted").await;

@@ -1,0 +1,15 @@
+# Z4221: A payment that settles between a read and its list is in neither
+
+> 2027-01-10, `286bb37a`. Rank 3. **Partly fixed.**
+
+**Found by** a model, by reading, while it mended [U15](U15-blocked-payment-expires-its-invoice.md).
+
+**How it showed.** A read skips a contested payment. Its payer then delivers the receipt, so the list that follows is empty. If no feed shows it in time, the invoice expired.
+
+**Fix.** The protocol's page says to read again after listing, and the service did not. After a flagged read it now judges only the invoices that were overdue one round earlier, and by both rounds' lists. That costs a round, of two seconds, and only while reads are flagged.
+
+**What is left,** by argument only. The payer delivers its receipt to one honest voter, which is cut off from its peers through both rounds. A gateway takes its lists from that one, and its reads from others, and every gateway hides the payment.
+To end it, a validator would hold its list until a quorum had followed its feed. It cannot tell that today, since a poll says how far a peer has listed, and not how far it has fetched.
+`refund_late`'s check of a cancellation still makes one read and one list.
+
+**Test.** `a_payment_that_settles_between_a_read_and_its_list_is_not_passed_over`, in [`proofs.rs`](../../crates/merchant/tests/service/proofs.rs). What is left has none.
