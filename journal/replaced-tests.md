@@ -1904,7 +1904,8 @@ Traps and seeds now found their networks with lineups. A trap of recovery runs u
 | `…outlasts_two_thaws_beside_each_kind_of_liar` | The new kind, `claims-lives`, behaves from before each wipe, since it must be admitted again before it can help |
 | `a_slow_round_is_not_taken_for_a_lost_one` | **Stays in version 1, where it passes by luck.** Started at 24 other moments, it exceeds its limit at 3 in version 1, and at 9 in version 2. That is the open Z702 |
 | `a_false_report_does_not_shut_out…`, `it_keeps_every_peer_fenced`, `lasting.rs` | They stay in version 1. `it_keeps_every_floor_rising` is new |
-| The seeds | Every world runs as many seeds as before, in version 2. The 550 that ran in version 2 now run in version 1 |
+| The seeds | Every world runs as many seeds as before, in version 2. The 550 that ran in version 2 are now 340 in version 1, and 210 that open version 2 in mid-run |
+| The golden sample of `Record::Life` | It gained the keeper. No release wrote the former one |
 ## Padding no longer reaches the log
 
 With [small proofs](decisions/small-proofs.md), a batch with little news is logged as its receipts. Several set-ups made large entries from other senders' refused transfers. Three then failed or never ended, and five more would have passed with no large entry at all.

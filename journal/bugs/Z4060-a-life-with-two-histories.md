@@ -18,12 +18,12 @@ Only an anchored start looked for a copy.
 
 ## The fixes
 
-**A life has one keeper:** the witness, or one claim of one row (`safety/src/lives/keeper.rs`). It is logged at an admission, at a founder's first start, and by a voter as version 2 opens. A start under any other doubts, and leaves no witness.
+**A life has one keeper:** the witness, or one claim of one row at one address (`safety/src/lives/keeper.rs`). It is logged at an admission, at a founder's first start, and by a voter as version 2 opens. A start under any other doubts, and leaves no witness.
 A store that was not voting when version 2 opened has no keeper, and jumps to a new life.
 
 Every start looks for a copy, and the store counts as one until it has voted again.
 
-The model has both already, as `limit_clone_keeps_its_life` and `word_with_no_jump`. The code had failed to meet its assumptions.
+The model of lineups assumed that a life has one history. [`keepers.rs`](../../crates/model/src/keepers.rs) now checks that, and finds all three holes if their rules are removed. Z4062 is `word_with_no_jump`.
 
 ## Tests
 

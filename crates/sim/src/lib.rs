@@ -15,6 +15,7 @@ mod sweep;
 mod world;
 
 pub use cluster::{Cluster, Conditions, Party, ScriptedGateway};
+pub use dice::Dice;
 pub use disk::MemoryDisk;
 pub use founding::{Founding, under_fences};
 pub use strained::Strained;

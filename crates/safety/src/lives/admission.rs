@@ -182,6 +182,7 @@ impl Safety {
         survey: &Survey,
         shown: &Lineup,
     ) {
+        let was_admitted = self.is_admitted();
         if let Some(claim) = survey.your_claim.as_ref().filter(|it| it.signer == self.me) {
             self.raise_floor(now, claim);
         }
@@ -195,7 +196,8 @@ impl Safety {
         for (&peer, life) in denials {
             life.take_if(|life| *life < shown.life(peer));
         }
-        if self.has_denials() && !self.is_superseded() {
+        // What a voter held must not leave if this has ended its life. Any other process must go on, to outbid that claim.
+        if self.has_denials() && !(was_admitted && self.is_superseded()) {
             self.lives.admission.is_after_break = false;
         }
 

@@ -2,7 +2,7 @@
 
 use crate::{NotAdopted, ReportQuestion, Word, fixture::*};
 use lantern_protocol::{
-    Life, LineupId, Protocol, ProvedRoster, Roster, Signed, Step,
+    Descriptor, Life, LineupId, Protocol, ProvedRoster, Roster, Signed, Step,
     wire::{
         Claims, LifeReport,
         LifeStage::{self, Doubting, Lost, Voting, Vouched},
@@ -153,6 +153,32 @@ fn a_report_stops_counting_once_its_life_is_below_a_floor() {
             ..life_report(Voting)
         }
     ));
+}
+
+/// Each committee may have a liar of its own.
+#[test]
+fn reports_from_two_committees_do_not_add_up() {
+    let mut safety = claiming(Lost);
+    hear(&mut safety, 1, &life_report(Voting));
+    hear(&mut safety, 2, &life_report(Voting));
+
+    let previous = safety.rosters().id();
+    let newcomer = Descriptor::taking(3, "new", &network(), &key(9), previous, "example.org:1");
+    let mut opened = safety.rosters().open()[0].clone();
+    opened.roster = Roster {
+        number: 2,
+        previous,
+        descriptors: vec![newcomer.unwrap()],
+        ..opened.roster
+    };
+    assert!(safety.learn_roster(opened));
+    let newcomers = LifeReport {
+        life: Life::new(1, 5).unwrap(),
+        ..life_report(Voting)
+    };
+    assert!(!hear(&mut safety, 3, &newcomers));
+    hear(&mut safety, 1, &life_report(Voting));
+    assert!(hear(&mut safety, 2, &life_report(Voting)));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::{
 };
 use lantern_gateway_rules::{Call, Response};
 use lantern_protocol::{
-    Invalid, Life, Nonce, Position, Query, Read, ReadBarrier, Signed, Step, encode,
+    Batch, Invalid, Life, Nonce, Position, Query, Read, ReadBarrier, Signed, Step, encode,
     wire::{Claims, RelayPayload, RelayedMessage, Reply, Request, RequestError, RequestFrame},
 };
 use lantern_sim::ScriptedGateway;
@@ -151,6 +151,21 @@ fn a_retired_key_and_a_liar_get_no_vote_or_read_in_the_closed_committee() {
         let refusal = Reply::Rejected(RequestError::Fenced);
         assert_eq!(cluster.ask(honest, read.clone()), Some(refusal));
     }
+}
+
+/// The lineup passes every floor, and the header would have the retired key's vote count.
+#[test]
+fn nor_under_a_lineup_of_the_new_one() {
+    let mut cluster = with_a_stolen_key(|_| {});
+    let mut signed = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
+    let honest = signed.clone();
+    let mut header = signed.batch.header();
+    header.committee = 0;
+    let transfers = signed.batch.transfers().to_vec();
+    signed.batch = Batch::with_header(header, transfers).unwrap().into();
+    let reply = cluster.ask(1, Request::Vote(signed));
+    assert!(!matches!(reply, Some(Reply::Vote { .. })));
+    assert!(cluster.vote(1, &honest).is_ok());
 }
 
 /// With the liar's and its own, validator 2 would have a quorum's barriers, and none from a voter of what the new key certifies.

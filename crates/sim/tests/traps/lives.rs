@@ -585,3 +585,19 @@ fn twins_spend_nothing_twice_whatever_each_clock_says() {
         only_the_twin_pays(&mut cluster, twin);
     }
 }
+
+/// Bug Z4100. Its peers hold the claim of its own first try. It needs a checkpoint, and its anchor's server restarts meanwhile.
+#[test]
+fn a_break_does_not_stop_a_lost_store_that_must_outbid_a_claim() {
+    let mut cluster = anchored();
+    recovers(&mut cluster, 0);
+    prune(&mut cluster, ALL, 2);
+    cluster.isolate(0);
+    cluster.wipe(0);
+    cluster.start(0);
+    assert!(cluster.run_until(20_000, |it| it.is_running(0)));
+    cluster.set_anchor_row(0, cluster.anchor_row(0));
+    cluster.run(2_000);
+    cluster.heal();
+    joins(&mut cluster, 0);
+}
