@@ -1965,3 +1965,14 @@ The mock of `merchant/tests/service` was a network that no longer starts. [Why, 
 | The expected failures of Z50, Z118, U5 and U40, in `machines.rs` | Deleted. They need files, which only test networks now allow. `defaults.rs` demands the refusal |
 | `on_a_real_network_a_shop_chooses…`, `…names_a_table_elsewhere_or_declines`, `the_shops_guide_sets_up_on_a_real_network` | `none` is refused. With no other machine, a whole `init` is shown only to get as far as its table. So it is still shown that `init` sets `per_day`, but **not that this is 0** |
 | The simulator's `judge_list` | Its readers ask for blocked transfers too, and a sum no longer excuses one that is not listed |
+## The SDKs' mocks thaw
+
+Every mock of the Rust and TypeScript SDKs now thaws, and the clients have no branch for a network that does not. [Z4240](bugs/Z4240-what-the-thawing-mocks-showed.md) traces each failure. No limit, seed or workload changed.
+
+| Test | What became of it |
+|---|---|
+| `a_network_that_cannot_thaw_gets_no_opening`, `where_no_account_can_thaw_a_transfer_…`, `where_no_account_is_known_to_thaw_…` and Python's twin | Deleted with their branches. `a_transfer_that_a_gateway_sits_on_costs_…` plays the second with thawing |
+| `an_account_that_may_never_thaw_is_paid_only_with_even_if_frozen` | Now `a_frozen_recipient_is_paid_with_a_warning_…`, on the same network |
+| "a frozen account is told that the freeze may be permanent" | The same steps demand the words for an account that is being thawed |
+| F32's expected failure | It fails on a held payment, where it failed on `Contested` |
+| TypeScript's hostile gateways | They twist `/v1/reads/lane` and `locks`, in place of `/v1/reads` and `pending` |

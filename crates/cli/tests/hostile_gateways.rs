@@ -842,122 +842,36 @@ fn joining_follows_no_redirect_and_prints_none_of_a_gateways_words() {
     join(&honest).ok();
 }
 
-/// Arguments for a wallet that cannot learn that its network thaws, and that is told nothing when it asks about `words`.
-fn unaware_of_thawing(net: &Net, words: String) -> (String, String) {
-    net.copy_folder_without_rosters();
-    let is_taken = move |request: &str| request.contains("/v1/rosters") || request.contains(&words);
-    let gateway = hostile_if(net, is_taken, hold);
-    (format!("--network unaware --gateway {gateway}"), gateway)
-}
-
+/// Bug F30. Its folder is from before lanes, and it is shown no roster.
 #[tokio::test]
-async fn an_account_that_may_never_thaw_is_paid_only_with_even_if_frozen() {
+async fn a_frozen_recipient_is_paid_with_a_warning_that_even_if_frozen_leaves_out() {
     let mut net = Net::prepare("");
     net.refound_without_lanes();
     let [first, second] = ["bob", "shop"].map(|to| net.sign("alice", 0, net.address(to), 100_000));
     (0..3).for_each(|id| net.launch(Validator(id)));
     net.launch(Gateway(0));
     let alice = net.address("alice");
-    let mut before = net.balance(alice);
+    // A read shows that all three have caught up.
+    net.balance(alice);
     // With only two running, nobody can finish the first before the second has its lock.
     net.kill(Validator(2));
     assert!(votes_for(&net, 0, first).await && votes_for(&net, 1, second).await);
     net.launch(Validator(2));
 
-    let (unaware, gateway) = unaware_of_thawing(&net, "/v1/rosters".into());
-    let pay = format!("pay {alice} 0.01 --wallet localnet/wallets/bob {unaware}");
-    // A payment waits only a moment to hear of a freeze, and the proof takes time to spread.
-    eventually("the payment is refused", || {
-        before = net.balance(alice);
-        let outcome = net.run(&pay);
-        let is_refused = outcome.code != Some(0);
-        if is_refused {
-            outcome.fails("add --even-if-frozen");
-        }
-        is_refused
-    });
-    assert_eq!(net.balance(alice), before);
-    let network = lantern_net::NetworkFolder::load_genesis(&net.path("unaware")).unwrap();
-    let client = Client::new(network, &[gateway])
-        .unwrap()
-        .with_timeout(PATIENCE);
-    let list = [net.address("bob"), alice];
-    client.check_none_frozen(&list[..1]).await.unwrap();
-    let refused = client.check_none_frozen(&list).await;
-    assert!(matches!(
-        refused,
-        Err(lantern_client::Error::RecipientFrozen)
-    ));
-
-    net.run(&format!("{pay} --even-if-frozen")).ok();
-    assert_eq!(net.balance(alice), before + 1);
-}
-
-/// Bug F30.
-#[test]
-fn where_no_account_is_known_to_thaw_a_recipient_that_cannot_be_checked_is_not_paid() {
-    let mut net = Net::prepare("");
-    net.refound_without_lanes();
-    let net = net.started();
-    let bob = net.address("bob");
-    let (slow, _) = unaware_of_thawing(&net, format!(r#""account":"{bob}""#));
-    let pay = format!("pay {bob} 1 {slow}");
-    assert_eq!(
-        net.run(&format!("{pay} --timeout 6")).fails("")["code"],
-        "unanswered"
+    net.copy_folder_without_rosters();
+    let gateway = hostile_if(&net, |request: &str| request.contains("/v1/rosters"), hold);
+    let pay = format!(
+        "pay {alice} 0.01 --wallet localnet/wallets/bob --network unaware --gateway {gateway}"
     );
-    net.run(&format!("{pay} --even-if-frozen")).ok();
-    net.run(&format!("pay {bob} 2")).ok();
-    assert_eq!(net.balance(bob), 100_300);
-}
-
-/// Bug Z1028.
-#[test]
-fn one_indexers_false_zero_is_not_taken_for_the_opening_balance() {
-    let net = Net::start("--indexer");
-    let (peers, id) = (&net.folder.peers, net.network().id());
-    let zero = json!({ "balance": "0", "manifest": [], "chunk": "" }).to_string();
-    let liar = hostile(&net, "/opening", move |socket| reply(socket, &zero));
-    net.run(&format!(
-        "join {} --id {id} --network joined",
-        peers.gateways[0]
-    ))
-    .ok();
-    let history = format!("history --network joined --collect 1 --indexer {liar}");
-    assert!(net.run(&history).lines[0]["opening"].is_null());
-    eventually("the honest indexer is heard", || {
-        let both = net.run(&format!("{history} --indexer {}", peers.indexers[0]));
-        both.lines[0]["opening"] == "100000"
-    });
-}
-
-/// Bug F16.
-#[tokio::test]
-async fn a_history_is_not_complete_with_a_row_that_has_no_receipt() {
-    let net = Net::start("--indexer");
-    let [bob, shop] = ["bob", "shop"].map(|name| net.address(name));
-    let wallet = Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
-    let lost = Payment {
-        recipient: shop,
-        amount: 500,
-        ..Payment::default()
+    let warns = |command: &str| {
+        let before = net.balance(alice);
+        let mut command = net.command(command);
+        command.env("LANTERN_TIMEOUT", PATIENCE.as_secs().to_string());
+        let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert_eq!(net.balance(alice), before + 1, "{said}");
+        said.contains("account is frozen: it signed two")
     };
-    wallet.sign(&[lost]).await.unwrap();
-    net.client()
-        .pay(&net.sign("alice", 0, bob, 500))
-        .await
-        .unwrap();
-    // As a `finish` leaves it, if nobody shows the receipt just then.
-    let outbox = wallet
-        .folder()
-        .join(format!("outbox-{}.sqlite", net.network().id()));
-    let outbox = rusqlite::Connection::open(outbox).unwrap();
-    outbox
-        .execute("UPDATE sent SET fate = 'settled'", [])
-        .unwrap();
-
-    eventually("it is complete", || net.run("history").code == Some(0));
-    let rows = net.run("history --collect 0").lines;
-    assert_eq!(rows[0]["fate"], "beaten");
-    assert_eq!(rows[1]["transfer"]["recipient"], bob.to_string());
+    // A payment waits only a moment to hear of a freeze, and the proof takes time to spread.
+    eventually("the payer is warned", || warns(&pay));
+    assert!(!warns(&format!("{pay} --even-if-frozen")));
 }

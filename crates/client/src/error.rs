@@ -41,7 +41,7 @@ pub enum Error {
     Pending(Hint),
     #[error(
         "{} signed two different transfers with sequence {}, so it cannot send until one of them is \
-         certified, which may never happen, or until its key thaws it, if the network allows that",
+         certified, which may never happen, or until its key thaws it",
         .0.slot().sender, .0.slot().sequence
     )]
     Contested(Box<Equivocation>),
@@ -141,8 +141,6 @@ pub enum Error {
     RowsMoved(usize),
     #[error("this wallet holds no payment with sequence {0}")]
     NotSigned(u64),
-    #[error("this network cannot open lanes; nothing was signed")]
-    NoLanes,
     #[error(transparent)]
     Invalid(#[from] Invalid),
     #[error("this needs {needed}, but the account can spend only {available}; nothing was signed")]
@@ -169,11 +167,6 @@ pub enum Error {
         UnpaidRows::describe(.0)
     )]
     PaidApart(Vec<UnpaidRows>),
-    #[error(
-        "the recipient's account is frozen: it signed two transfers for one slot, and may never be able to spend \
-         this. Nothing was paid"
-    )]
-    RecipientFrozen,
     #[error(
         "this key has already signed another transfer with sequence {}, and a second could freeze the \
          account; nothing was signed. Finish that one first",
@@ -330,11 +323,9 @@ impl Error {
             Self::Invalid(_)
             | Self::BadDraft(_)
             | Self::OpeningSigned(_)
-            | Self::RecipientFrozen
             | Self::BadKey(..)
             | Self::Url(_)
             | Self::Token(..)
-            | Self::NoLanes
             | Self::NoGateway
             | Self::FeedSize(_)
             | Self::NoIndexer

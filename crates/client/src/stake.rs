@@ -42,18 +42,14 @@ impl Client {
     /// The stake of `account`, by a quorum read.
     pub async fn stake(&self, account: Address) -> Result<Stake, Error> {
         let (mut address, mut balance) = (account.stake_address(), 0);
-        let mut has_first_stake = true;
-        if self.can_thaw().await {
-            let read = self.read_lane(account.lane(0)).await?.counters;
-            let lane = account.lane(0).slot(read.next).lane();
-            if lane.number > 0 {
-                address = lane.stake_address();
-                balance = self.read(address).await?.amount;
-                // The first lane's stake serves the lowest lane that can still pay.
-                has_first_stake = read.held == 0;
-            }
+        let read = self.read_lane(account.lane(0)).await?.counters;
+        let lane = account.lane(0).slot(read.next).lane();
+        if lane.number > 0 {
+            address = lane.stake_address();
+            balance = self.read(address).await?.amount;
         }
-        if has_first_stake {
+        // The first lane's stake serves the lowest lane that can still pay.
+        if lane.number == 0 || read.held == 0 {
             balance += self.read(account.stake_address()).await?.amount;
         }
         let amount = u64::try_from(balance).unwrap_or(u64::MAX);

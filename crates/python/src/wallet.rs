@@ -7,9 +7,9 @@ use crate::{
     waiting::wait,
 };
 use lantern_client::{self as client, Error, Fate, KeyFile, Payment, PaymentLink, Phrase, Thaw};
-use lantern_protocol::{Address, MAX_RUN};
+use lantern_protocol::MAX_RUN;
 use pyo3::prelude::*;
-use std::{collections::BTreeSet, path::PathBuf, slice};
+use std::{path::PathBuf, slice};
 use tokio::time::Instant;
 
 #[pyfunction]
@@ -50,9 +50,8 @@ struct Asked {
     reference: Option<String>,
 }
 
-/// A wallet, and whether it refuses a recipient that is frozen for good.
 #[pyclass(module = "lantern_pay", frozen)]
-pub struct Wallet(client::Wallet, bool);
+pub struct Wallet(client::Wallet);
 
 #[pymethods]
 impl Wallet {
@@ -71,7 +70,7 @@ impl Wallet {
                 None => Ok(wallet),
             }
         });
-        wallet.map(|wallet| Self(wallet, true)).map_err(failed)
+        wallet.map(Self).map_err(failed)
     }
 
     #[getter]
@@ -95,7 +94,7 @@ impl Wallet {
             reference,
         };
         let ids = [asked.id.clone()];
-        Self(self.0.since(Instant::now(), 1), self.1)
+        Self(self.0.since(Instant::now(), 1))
             .pay_one(py, self.parsed(py, &ids, self.payment(asked))?)
     }
 
@@ -152,7 +151,7 @@ impl Wallet {
                 ));
             }
         }
-        Self(wallet, self.1).pay_one(py, payment)
+        Self(wallet).pay_one(py, payment)
     }
 
     #[pyo3(signature = (payments, *, in_order=false))]
@@ -166,11 +165,7 @@ impl Wallet {
             &self.0
         };
         let wallet = wallet.since(Instant::now(), payments.len());
-        let work = async {
-            let recipients = self.to_check(&payments).await?;
-            wallet.client().check_none_frozen(&recipients).await?;
-            wallet.pay_all(&payments, |_| ()).await
-        };
+        let work = wallet.pay_all(&payments, |_| ());
         let sent = self.paying(py, &payments, work)?;
 
         let beaten = sent.iter().filter(|it| it.fate == Fate::Beaten).count();
@@ -228,11 +223,11 @@ impl Wallet {
     }
 
     fn not_paid_before(&self) -> Self {
-        Self(self.0.not_paid_before(), self.1)
+        Self(self.0.not_paid_before())
     }
 
     fn even_if_frozen(&self) -> Self {
-        Self(self.0.clone(), false)
+        Self(self.0.clone())
     }
 }
 
@@ -252,33 +247,9 @@ impl Wallet {
     }
 
     fn pay_one(&self, py: Python<'_>, payment: Payment) -> PyResult<Receipt> {
-        let wallet = &self.0;
-        let work = async {
-            for recipient in self.to_check(slice::from_ref(&payment)).await? {
-                wallet.client().check_not_frozen(recipient).await?;
-            }
-            wallet.pay(payment.clone()).await
-        };
+        let work = self.0.pay(payment.clone());
         self.paying(py, slice::from_ref(&payment), work)
             .map(Receipt::from)
-    }
-
-    /// The recipients that must be shown not to be frozen. A repeat has none.
-    async fn to_check(&self, payments: &[Payment]) -> Result<Vec<Address>, Error> {
-        let mut recipients = BTreeSet::new();
-        if self.1 && !self.0.client().network().thaws() {
-            for Payment { recipient, key, .. } in payments {
-                if self
-                    .0
-                    .find(key.as_deref().unwrap_or_default())
-                    .await?
-                    .is_none()
-                {
-                    recipients.insert(*recipient);
-                }
-            }
-        }
-        Ok(recipients.into_iter().collect())
     }
 
     /// Waits for `work`. If it fails, the outbox says whether any of `payments` is signed.

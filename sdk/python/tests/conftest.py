@@ -1,15 +1,11 @@
 """A real network and merchant service, at the address and from the port that `scripts/test-python` names."""
 
-import hashlib
 import itertools
 import json
 import os
 import re
-import shutil
-import struct
 import subprocess
 import time
-import tomllib
 from collections import defaultdict
 from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
@@ -38,32 +34,9 @@ def running(*arguments, cwd=None):
             process.kill()
 
 
-def save_thawing_roster(folder):
-    """Every validator signs the roster that lets accounts thaw, as docs/protocol.md says."""
-    network = bytes.fromhex(Network(folder / "network").id)
-    roster = hashlib.sha256(b"\x0b" + struct.pack("<H32sII", 1, network, 1, 0)).digest()
-    (folder / "ballot").write_bytes(b"\x0elantern/ballot" + network + struct.pack("<QB", 1, 2) + roster)
-    signatures = []
-    for home in sorted((folder / "validators").iterdir()):
-        seed = tomllib.loads((home / "validator.key").read_text())["seed"]
-        (folder / "key.der").write_bytes(bytes.fromhex("302e020100300506032b657004220420" + seed))
-        sign = ["openssl", "pkeyutl", "-sign", "-rawin", "-keyform", "DER", "-inkey", "key.der", "-in", "ballot"]
-        signatures.append({"signer": int(home.name), "signature": subprocess.check_output(sign, cwd=folder).hex()})
-    fields = {"number": 1, "previous": network.hex(), "protocol": 1, "descriptors": []}
-    proved = {"roster": fields, "turn": 1, "step": "open", "signatures": signatures}
-    (folder / "network/rosters.json").write_text(json.dumps({"rosters": [proved]}))
-
-
 @contextmanager
-def new_localnet(folder, *, thaws):
+def new_localnet(folder):
     lantern("localnet", "--dir", folder, "--port", "0", "--prepare")
-    if not thaws:
-        for file in folder.rglob("genesis.json"):
-            file.write_text(json.dumps(json.loads(file.read_text()) | {"epoch": 0}))
-        save_thawing_roster(folder)
-        for config in list(folder.rglob("validator.toml")):
-            shutil.rmtree(config.parent / "store")
-            lantern("init", "--config", config)
     moved = defaultdict(new_address)
     for file in folder.rglob("*.toml"):
         file.write_text(re.sub(r"127\.0\.0\.1:\d+", lambda found: moved[found[0]], file.read_text()))
@@ -76,7 +49,7 @@ def new_localnet(folder, *, thaws):
 
 @pytest.fixture(scope="session")
 def localnet(tmp_path_factory):
-    with new_localnet(tmp_path_factory.mktemp("net") / "localnet", thaws=True) as folder:
+    with new_localnet(tmp_path_factory.mktemp("net") / "localnet") as folder:
         yield folder
 
 

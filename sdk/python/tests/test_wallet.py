@@ -306,33 +306,6 @@ def test_results_can_be_pickled(wallet, client, shop):
         assert pickle.loads(pickle.dumps(value)) == value
 
 
-def test_where_no_account_is_known_to_thaw_a_recipient_must_be_shown_not_to_be_frozen(tmp_path, shop):
-    with (
-        new_localnet(tmp_path / "old", thaws=False) as folder,
-        lossy_gateway(folder, lambda path, _: "rosters" in path) as hiding,
-        lossy_gateway(
-            folder, lambda path, body: "rosters" in path or ("reads" in path and shop.encode() in body)
-        ) as url,
-    ):
-        network = Network(shutil.copytree(folder / "network", tmp_path / "copy", ignore=lambda *_: ["rosters.json"]))
-        client = Client(network, [hiding], timeout=120)
-        sound, blind, hurried = (
-            Wallet(folder / "wallets/faucet", it)
-            for it in (client, Client(network, [url], timeout=120), Client(network, [url], timeout=3))
-        )
-        ways = {
-            "one": lambda wallet, name: wallet.pay(shop, 100, id=name),
-            "list": lambda wallet, name: wallet.pay_all([Payment(id=name, recipient=shop, amount=100)]),
-        }
-        for name, pay in ways.items():
-            pay(sound, f"checked {name}")
-            pay(blind, f"checked {name}")
-            with fails(errors.Unanswered, signed=False):
-                pay(hurried, name)
-            pay(blind.even_if_frozen(), name)
-        assert client.balance(shop).amount == 400
-
-
 def test_a_folder_that_lists_no_validator_serves(tmp_path, localnet, faucet):
     """Bug Z1829. `lantern join` makes such a folder."""
     gateways = tomllib.loads((localnet / "network/peers.toml").read_text())["gateways"]

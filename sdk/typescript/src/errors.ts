@@ -44,11 +44,11 @@ const MESSAGES = {
     "This short receipt was altered, or needs a key that this till has not saved. Hand nothing over for it.",
   wrong_sale: "This payment is for another sale, shop or amount. Hand nothing over for it.",
   reused: "This payment has been used already. Hand nothing over for it again.",
-  cannot_thaw: "This network does not yet let an account shut out a lost device. Nothing was changed.",
+
   contested:
     "This account is frozen: its key signed two payments with one sequence number, as can happen when it " +
-    "is used in two wallets. It cannot send until one of them is confirmed, and that may never happen: " +
-    "the freeze may be permanent. Money sent to it is frozen too, so be paid at a new address.",
+    "is used in two wallets. It cannot send until one of them is confirmed, or a wallet thaws it. " +
+    "Either may still go through.",
 } as const;
 
 /** What went wrong. Only after `pending` and `contested` can the payment still happen. After `receipt_expired` it may have. */

@@ -68,7 +68,6 @@ export class Network {
   #putOff?: (() => Promise<boolean>)[];
   /** The newest roster that is known to be open. */
   #open: { number: number; id: Hex; protocol: number };
-  #hasSeenLane = false;
 
   /** Checks `genesis` and, if `id` is given, that it is the genesis of that network. */
   constructor(genesis: Genesis, id?: Hex) {
@@ -95,7 +94,7 @@ export class Network {
 
   /** Whether a frozen account is known to be able to open a new lane. `client.canThaw()` asks, if this is false. */
   get canThaw(): boolean {
-    return this.#open.protocol >= THAWS || this.#hasSeenLane;
+    return this.#open.protocol >= THAWS;
   }
 
   /** The number of the newest roster that is known to be open. The genesis is roster 0. */
@@ -121,11 +120,6 @@ export class Network {
         this.#open = { number, id, protocol };
       }
     });
-  }
-
-  /** Notes the `lane` that a verified quorum read found an account in. A later one proves that the network can thaw. */
-  followRead(lane: number): void {
-    this.#hasSeenLane ||= lane > 0;
   }
 
   /** What is signed for `statement`, on this network and no other. */

@@ -74,8 +74,9 @@ export class Sender {
         continue;
       }
 
-      // What the network has shown goes first, whoever signed it, unless it has been given up.
-      const shown = step.kind === "finish" ? step.transfer : this.#rules.claims(balance, known)[0]?.[0];
+      // What another copy has signed goes first. Our own payment keeps its terms, whoever shows it.
+      const first = step.kind === "finish" ? step.transfer : this.#rules.claims(balance, known)[0]?.[0];
+      const shown = first && claim && isSame(first, claim.transfer) ? undefined : first;
       const kept = await this.#outbox.receipt(shown?.sequence ?? balance.next);
       const isAsked = goal.asking && balance.next === (goal.through ?? balance.next);
       // A read does not wait for a contested slot, so it counts that receipt only once validators have been given it.
@@ -346,20 +347,21 @@ export class Sender {
       this.#tried = { transfer: step.transfer, since: performance.now() };
       stop.abort();
     };
-    const watching = client.network.canThaw ? this.#watch(pushing, transfer, goal, since) : undefined;
+    const watching = this.#watch(pushing, transfer, goal, since);
     const sending = pushing.decide(signed, onShown, this.#maySend).catch(async (cause) => {
       if (!hasCode(cause, "pending", "contested")) throw cause;
+      if (cause.code === "pending" && (await this.#isUnopposed(pushing, transfer))) throw cause;
       // Every gateway may refuse it long before the rules have had their wait.
       if (await watching) return undefined;
       const isContested = (await this.#outbox.sendable()).at(transfer.sequence).length > 1;
       if (!isContested && cause.code === "pending") throw cause;
-      throw new LanternError("contested", { cause, message: client.network.canThaw ? THAWING : undefined });
+      throw new LanternError("contested", { cause, message: THAWING });
     });
     try {
       return await Promise.race([
         sending,
         interrupted,
-        ...(watching ? [watching.then((isOver) => (isOver ? undefined : sending))] : []),
+        watching.then((isOver) => (isOver ? undefined : sending)),
       ]);
     } finally {
       stop.abort();
@@ -373,13 +375,8 @@ export class Sender {
       if (await this.#isClosedBefore(client, transfer, due)) return true;
       if (client.leftMs === 0) return false;
 
-      const from = this.#view.top?.next ?? transfer.sequence;
-      const [, read] = await Promise.all([
-        succeeds(this.#view.look(client.timed(PATIENCE_MS), from)),
-        client.balance(this.#key.address).catch(() => undefined),
-      ]);
+      const read = await this.#survey(client, transfer);
       if (!read) continue;
-      this.#view.top = read;
       if (laneOf(read.next) > laneOf(transfer.sequence)) return true;
       if (read.next > transfer.sequence) continue;
 
@@ -394,6 +391,24 @@ export class Sender {
         return true;
       }
     }
+  }
+
+  /** Looks at what the account has signed, and reads it. */
+  async #survey(client: Client, { sequence }: Transfer): Promise<Balance | undefined> {
+    const [, read] = await Promise.all([
+      succeeds(this.#view.look(client.timed(PATIENCE_MS), this.#view.top?.next ?? sequence)),
+      client.balance(this.#key.address).catch(() => undefined),
+    ]);
+    if (read) this.#view.top = read;
+    return read;
+  }
+
+  /** Whether no rival or opening explains why every gateway has refused `transfer`. The rules then have nothing to wait for. */
+  async #isUnopposed(client: Client, transfer: Transfer): Promise<boolean> {
+    if (client.leftMs === 0) return false;
+    const read = await this.#survey(client, transfer);
+    const isAhead = read !== undefined && read.next > transfer.sequence;
+    return !isAhead && (await this.#step({}))?.kind !== "finish";
   }
 
   /** Waits until `due`. If the slot is contested, the other device may thaw the account sooner, which ends the wait. */

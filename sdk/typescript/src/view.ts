@@ -138,7 +138,6 @@ export class View {
     if (transfers.length === 0) return [];
     // An indexer's page may have shown a receipt that no gateway did.
     const receipts = await this.#statement.sent();
-    const known = await this.#outbox.sendable();
     const state = async (transfer: Transfer, claim?: Claim): Promise<Sent> => {
       const { sequence } = transfer;
       const receipt = receipts.get(sequence);
@@ -154,8 +153,7 @@ export class View {
         (laneOf(sequence) === laneOf(this.next ?? 0) && sequence < (this.next ?? 0))
       )
         return { state: "unproved", transfer };
-      const isPaused = claim && (!known.has(transfer) || (await this.isGivenUp(claim)));
-      return { state: "pending", transfer, ...(isPaused && (await this.waiting(claim))) };
+      return { state: "pending", transfer, ...(claim && (await this.waiting(claim))) };
     };
     return Promise.all(
       transfers.map(async (transfer) => {

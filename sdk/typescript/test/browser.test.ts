@@ -165,7 +165,7 @@ test("activity that does not add up to the balance says so", async (t) => {
   await page.getByText(/cannot tell whether you have paid this before/).waitFor();
 });
 
-test("a frozen account is told that the freeze may be permanent", async (t) => {
+test("an account that cannot be thawed yet is told not to pay again", async (t) => {
   const { url, page } = await setUp(t);
   const key = await createFunded(page, url);
   await page.route("**/v1/transfers", (route) => {
@@ -175,10 +175,10 @@ test("a frozen account is told that the freeze may be permanent", async (t) => {
   });
   await page.goto(`${url}/#${link(1)}`);
   await press(page, "Pay 12.50");
-  await alerted(page, /may be permanent/);
+  await alerted(page, /Either may still go through, so do not pay again/);
   await look(page, "frozen");
   await press(page, "Go to wallet");
-  await alerted(page, /may be permanent/);
+  await alerted(page, /Either may still go through, so do not pay again/);
 });
 
 test("a long run of payments takes room for its length, and each still has its whole receipt", async (t) => {

@@ -26,7 +26,7 @@ const FAULTS: Record<string, Twist> = {
   "never answers": () => new Promise(() => {}),
   "changes the amounts": inflate,
   "answers another question": (_, path) =>
-    (path === "/v1/reads" ? vectors.reads[0] : vectors.receipts[0]).json,
+    path === "/v1/reads/lane" ? vectors.lanes[1].proof : vectors.receipts[0].json,
   "calls everything invalid": () => "invalid",
   "calls everything a conflict": () => "conflict",
   "talks nonsense": () => null,
@@ -142,11 +142,11 @@ test("a token goes with each request to its own gateway, and to no other", async
   await client.subscribe(alice.address, { signal: stop.signal, onFailure }).next();
 
   assert.deepEqual([...seen].sort(), [
+    "ours lane Bearer secret",
     "ours payments Bearer secret",
-    "ours reads Bearer secret",
     "ours rosters?after=0 Bearer secret",
+    "theirs lane undefined",
     "theirs payments undefined",
-    "theirs reads undefined",
     "theirs rosters?after=0 undefined",
   ]);
   assert.throws(() => new Client(network, [ours], { tokens: { [theirs]: "secret" } }), RangeError);

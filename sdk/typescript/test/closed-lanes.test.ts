@@ -3,19 +3,16 @@
 import assert from "node:assert/strict";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
-import { addressBytes } from "../src/address.ts";
-import { bool, decimal, hex, join, u16, u32, u64 } from "../src/bytes.ts";
-import { hash } from "../src/crypto.ts";
 import { Client, Network, signTransfer, Wallet, type SignedTransfer, type Transfer } from "../src/index.ts";
 import { firstOf } from "../src/lane.ts";
 import { fileStore } from "../src/node.ts";
 import { Outbox } from "../src/outbox.ts";
 import type { Query } from "../src/read.ts";
 import { NO_REFERENCE } from "../src/transfer.ts";
-import { certify, OPENING } from "./support/fake.ts";
+import { certify, OPENING, proveLane } from "./support/fake.ts";
 import { scratch, serve } from "./support/harness.ts";
 import { order } from "./support/orders.ts";
-import { alice, key, vectors } from "./support/vectors.ts";
+import { alice, vectors } from "./support/vectors.ts";
 
 const network = new Network({ ...vectors.genesis.json, epoch: 2 ** 32 });
 const reserve = BigInt(network.genesis.parameters.reserve);
@@ -41,21 +38,7 @@ function readLane({ nonce, account, lane }: Query & { lane: number }, settled: T
     held: `${HELD - closed!.sum}`,
     undecided: false,
   };
-  const numbers = join(
-    u64(counters.lane_next),
-    decimal(counters.lane_balance, 8),
-    decimal(counters.lane_debited, 16),
-    u64(counters.next),
-    ...[counters.credited, counters.debited, counters.paid].map((total) => decimal(total, 16)),
-    decimal(counters.held, 8),
-    bool(false),
-  );
-  const root = hash("leaf", hex(nonce, 16), addressBytes(account), u16(lane), numbers);
-  const witnesses = [0, 1, 2].map((signer) => {
-    const signature = key(signer + 1).sign("lantern/lanes", network.message(join(u32(1), root)));
-    return { signer, counters, path: [], signature };
-  });
-  return { leaf: 0, leaves: 1, witnesses };
+  return proveLane({ nonce, account, lane }, counters, network);
 }
 
 /** A gateway that shows only the locks in `shown`. If `isLocked`, nothing in the closed lane can settle. */

@@ -103,7 +103,7 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
       await lose();
       const first = signTransfer(network, alice, transfer);
       const honest = await gateway(t, ledger, (answer, path) =>
-        how === "as a lock" && path.endsWith(alice.address) ? { pending: [first] } : answer,
+        how === "as a lock" && path.endsWith("/lanes") ? { locks: [first] } : answer,
       );
       let hasRefused = how === "as a lock";
       const url = await serve(t, async (request, response) => {

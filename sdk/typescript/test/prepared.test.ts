@@ -28,7 +28,7 @@ test("a prepared payment makes no read, and the next one does", async (t) => {
   for (const number of [1, 2]) await phone.pay(order(number));
   assert.deepEqual(
     paths.filter((it) => it !== "/v1/rosters"),
-    ["/v1/transfers", "/v1/reads", "/v1/transfers"],
+    ["/v1/transfers", "/v1/reads/lane", "/v1/transfers"],
   );
 });
 

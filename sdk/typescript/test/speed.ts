@@ -9,7 +9,6 @@ import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { Client, Network, verifyReceipt, Wallet, type SignedTransfer } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
-import type { Query } from "../src/read.ts";
 import { certify, Ledger } from "./support/fake.ts";
 import { alice, bob, key, vectors } from "./support/vectors.ts";
 
@@ -20,8 +19,8 @@ const network = new Network({ ...vectors.genesis.json, validators });
 function playNetwork(): void {
   const ledger = new Ledger();
   const server = createServer(async (request, response) => {
-    let answer: unknown = { pending: [], rosters: [] };
-    if (request.url === "/v1/reads") answer = ledger.read((await json(request)) as Query, network);
+    let answer: unknown = { locks: [] };
+    if (request.url === "/v1/reads/lane") answer = ledger.readLane((await json(request)) as any, network);
     if (request.url === "/v1/transfers") {
       ledger.deliver(certify(((await json(request)) as SignedTransfer).transfer, network));
       answer = ledger.receipts.at(-1);

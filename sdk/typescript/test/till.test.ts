@@ -112,9 +112,9 @@ describe("a payment that timed out at a till", { concurrency: true }, () => {
     ledger.submit(signTransfer(network, alice, transfer));
     ledger.stalled = false;
     const submit = t.mock.method(ledger, "submit");
-    const read = ledger.read.bind(ledger);
+    const read = ledger.readLane.bind(ledger);
     // The validator finishes it only as the wallet makes its third read.
-    t.mock.method(ledger, "read").mock.mockImplementationOnce((query: Parameters<typeof read>[0]) => {
+    t.mock.method(ledger, "readLane").mock.mockImplementationOnce((query: Parameters<typeof read>[0]) => {
       ledger.deliver(certify(transfer));
       return read(query);
     }, 2);

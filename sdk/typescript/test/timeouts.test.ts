@@ -38,7 +38,7 @@ describe("a wallet's calls", { concurrency: true }, () => {
     const ledger = new Ledger();
     ledger.stalled = true;
     const slow = await gateway(t, ledger, (answer, path) =>
-      sleep(path === "/v1/reads" ? 1500 : 0).then(() => answer),
+      sleep(path === "/v1/reads/lane" ? 1500 : 0).then(() => answer),
     );
     const wallet = open(t, [slow], { timeoutMs: 9000 });
     const calls = [wallet.pay(order(1)), wallet.pay(order(2)), wallet.pay(order(1))];
@@ -66,8 +66,8 @@ describe("a wallet's calls", { concurrency: true }, () => {
       signTransfer(network, alice, { ...order(1), amount: "1", sender: alice.address, sequence: 0 }),
     );
     ledger.stalled = false;
-    const hider = await gateway(t, ledger, (answer) => (answer.pending ? { pending: [] } : answer));
-    const slow = await gateway(t, ledger, (answer) => sleep(answer.pending ? 600 : 0).then(() => answer));
+    const hider = await gateway(t, ledger, (answer) => (answer.locks ? { locks: [] } : answer));
+    const slow = await gateway(t, ledger, (answer) => sleep(answer.locks ? 600 : 0).then(() => answer));
 
     // It may run out of time, but must not sign on the word of the quicker gateway alone.
     await open(t, [hider, slow], { timeoutMs: 1600 }, folder)
@@ -89,7 +89,7 @@ describe("a wallet's calls", { concurrency: true }, () => {
     for (let tries = 0; tries < 30 && (await hurried.history()).length === 0; tries++)
       await assert.rejects(hurried.pay(order(2)));
 
-    const hider = await gateway(t, ledger, (answer) => (answer.pending ? { pending: [] } : answer));
+    const hider = await gateway(t, ledger, (answer) => (answer.locks ? { locks: [] } : answer));
     await open(t, [hider], { timeoutMs: 120_000 }, folder).pay(order(2));
     assert.equal(ledger.equivocations, 0, "it signed a rival");
     assert.deepEqual(amounts(ledger), [1, 2]);

@@ -101,7 +101,7 @@ test("a restored wallet signs nothing over an unfunded lock", async (t) => {
 test("a gateway cannot plant a transfer for the wallet to sign", async (t) => {
   const planted = { ...elsewhere(0, 1n), transfer: elsewhere(0, OPENING).transfer };
   const ledger = new Ledger();
-  const liar = await gateway(t, ledger, (answer) => (answer.pending ? { pending: [planted] } : answer));
+  const liar = await gateway(t, ledger, (answer) => (answer.locks ? { locks: [planted] } : answer));
   const client = new Client(network, [liar, await gateway(t, ledger)], { timeoutMs: 120_000 });
   await new Wallet(client, alice, fileStore(scratch(t))).pay(order(1));
   assert.deepEqual([amounts(ledger), ledger.seen.size], [[1], 1]);

@@ -10,8 +10,8 @@ use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
 use lantern_protocol::{
-    Address, Equivocation, Lane, LaneBalance, LaneCounters, LaneProof, LaneQuery, MAX_RUN, Network,
-    Nonce, Query, SignedTransfer, Slot, api::LanesView,
+    Address, Equivocation, Lane, LaneBalance, LaneProof, LaneQuery, MAX_RUN, Network, Nonce,
+    SignedTransfer, Slot, api::LanesView,
 };
 use lantern_wallet_rules::{Hold, Row, Rules};
 
@@ -37,43 +37,9 @@ impl Client {
         Rules::new(account, self.network.parameters().reserve)
     }
 
-    /// A quorum read of an account and one of its lanes. On a network that cannot thaw, there is only lane 0.
+    /// A quorum read of an account and one of its lanes.
     pub async fn read_lane(&self, lane: Lane) -> Result<LaneBalance, Error> {
-        match self.read_without_lanes(lane.owner).await? {
-            Some(balance) => Ok(balance),
-            None => Ok(self.prove_lane(new_query(lane)).await?.0),
-        }
-    }
-
-    /// Whether the network thaws. If `owner` has opened a lane, no gateway can hide that.
-    pub(crate) async fn thaws_for(&self, owner: Address) -> Result<bool, Error> {
-        Ok(self.read_without_lanes(owner).await?.is_none())
-    }
-
-    /// A read of the only lane that `owner` has, unless the network turns out to thaw.
-    async fn read_without_lanes(&self, owner: Address) -> Result<Option<LaneBalance>, Error> {
-        if self.network.thaws() {
-            return Ok(None);
-        }
-        let query = Query {
-            nonce: Nonce::knowing_lanes(lantern_protocol::entropy::fresh()),
-            account: owner,
-        };
-        let (read, _) = self.minding_rosters(self.prove(query)).await?;
-        (self.network).follow_read(owner.lane(0).slot(read.counters.next));
-        let counters = LaneCounters {
-            lane_next: read.counters.next,
-            lane_balance: read.amount.try_into().unwrap_or(u64::MAX),
-            lane_debited: read.counters.debited,
-            next: read.counters.next,
-            credited: read.counters.credited,
-            debited: read.counters.debited,
-            paid: read.counters.debited,
-            held: 0,
-            undecided: read.counters.undecided,
-        };
-        let amount = read.amount;
-        Ok((!self.network.thaws()).then_some(LaneBalance { counters, amount }))
+        Ok(self.prove_lane(new_query(lane)).await?.0)
     }
 
     /// Whether a quorum read shows that some transfer has settled in `slot`.
@@ -97,12 +63,6 @@ impl Client {
 
     /// Reads every row of `account`. Those that were spent in an `earlier` answer are not read again.
     pub async fn rows(&self, account: Address, earlier: &Rows) -> Result<Rows, Error> {
-        if let Some(balance) = self.read_without_lanes(account).await? {
-            let top = Row::top(&balance.counters);
-            let closed = Vec::new();
-            return Ok(Rows { top, closed });
-        }
-
         let client = self.since(self.began());
         loop {
             if let Some(rows) = client.rows_if_whole(account, earlier).await? {
@@ -187,15 +147,6 @@ impl Client {
         gateway: Gateway,
         account: Address,
     ) -> Result<Vec<SignedTransfer>, Miss> {
-        if !self.network.thaws() {
-            let view = self.account_info_at(&gateway, account).await?;
-            let rivals = view.proof.iter().flat_map(|it| [it.first, it.second]);
-            // A read that runs beside this may have learnt otherwise.
-            if !self.network.thaws() {
-                return Ok(view.pending.iter().copied().chain(rivals).collect());
-            }
-        }
-
         let path = format!("/v1/accounts/{account}/lanes");
         let LanesView { locks, .. } = gateway.get(&path).await?;
         if locks.len() > MAX_SHOWN || locks.iter().any(|it| it.transfer.sender != account) {
@@ -203,29 +154,6 @@ impl Client {
         }
         SignedTransfer::verify_all(&self.network, &locks).map_err(|it| gateway.lied(it))?;
         Ok(locks)
-    }
-
-    /// Fails unless money that is paid to `recipient` can be spent again: where no account can thaw, a quorum must show that it
-    /// is not frozen.
-    pub async fn check_not_frozen(&self, recipient: Address) -> Result<(), Error> {
-        // The read may show that a roster has switched thawing on.
-        let is_frozen = !self.network.thaws() && self.freeze(recipient).await?.is_some();
-        match is_frozen && !self.network.thaws() {
-            true => Err(Error::RecipientFrozen),
-            false => Ok(()),
-        }
-    }
-
-    /// As [`Self::check_not_frozen`], for many. Only one whose read is undecided takes a read of its own.
-    pub async fn check_none_frozen(&self, recipients: &[Address]) -> Result<(), Error> {
-        if !self.network.thaws() && !recipients.is_empty() {
-            for (recipient, read) in recipients.iter().zip(self.read_many(recipients).await?) {
-                if read.counters.undecided {
-                    self.check_not_frozen(*recipient).await?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// The proof that `account` cannot send: it signed twice for a slot that a quorum read shows open, in its highest lane.

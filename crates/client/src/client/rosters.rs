@@ -1,7 +1,6 @@
-//! Learning that a network which was founded before lanes has switched them on.
+//! Asking whether a network which was founded before lanes has switched them on, as it must before it runs this release.
 //!
-//! It takes a quorum's word, so no gateway can make a wallet sign an opening too soon. Every gateway is asked, so one cannot
-//! hide it either. On a network that thaws already, nothing is asked.
+//! It takes a quorum's word, and every gateway is asked, so one can neither forge nor hide it.
 
 use super::{
     Client,
@@ -29,19 +28,6 @@ impl Client {
             () = learnt.notified() => {}
         }
         self.network.thaws()
-    }
-
-    /// Does `work`, and asks for the rosters meanwhile. It does not wait for them, so a silent gateway costs no time.
-    pub(super) async fn minding_rosters<T>(&self, work: impl Future<Output = T>) -> T {
-        let ask = async {
-            self.can_thaw().await;
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            never = ask => never,
-            outcome = work => outcome,
-        }
     }
 
     async fn follow_rosters_at(&self, gateway: Gateway) -> Result<(), Miss> {

@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{Client, Error, Payment, client::new_query};
 use lantern_protocol::{
-    Address, Counters, Lane, LaneProof, LaneQuery, Network, Nonce, Query, ReadProof, Reference,
-    SignedTransfer, Transfer,
+    Address, Counters, Lane, LaneProof, LaneQuery, Network, Nonce, Reference, SignedTransfer,
+    Transfer,
 };
 use lantern_wallet_rules::{Asked, Row, Till};
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ pub struct Draft {
     /// The nonce of the quorum read.
     nonce: Nonce,
     /// The quorum's answer.
-    proof: Proof,
+    proof: LaneProof,
     /// What calls for it, if it is an opening or a refund.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     thaw: Option<thaw::Grounds>,
@@ -45,54 +45,27 @@ pub struct Draft {
     unshown: Vec<Range<u64>>,
 }
 
-/// Only a read that names a lane shows the next slot of an account that has thawed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(untagged)]
-enum Proof {
-    Lanes(LaneProof),
-    FirstLane(ReadProof),
-}
-
-impl Proof {
-    /// What was debited before the slot `next`, if over `f` of these verified witnesses give the two together.
-    fn debited_before(&self, network: &Network, next: u64) -> Option<u128> {
-        let row = |next, debited| Row {
+/// What was debited before the slot `next`, if over `f` witnesses of a verified `proof` give the two together.
+fn debited_before(network: &Network, proof: &LaneProof, next: u64) -> Option<u128> {
+    let counters = proof.witnesses.iter().map(|witness| witness.counters);
+    let rows: Vec<_> = (counters.filter(|it| it.next == next))
+        .map(|it| Row {
             next,
-            debited,
+            debited: it.debited,
             ..Row::default()
-        };
-        let mut rows: Vec<_> = match self {
-            Self::Lanes(proof) => proof
-                .witnesses
-                .iter()
-                .map(|it| row(it.counters.next, it.counters.debited))
-                .collect(),
-            Self::FirstLane(proof) => proof
-                .witnesses
-                .iter()
-                .map(|it| row(it.counters.next, it.counters.debited))
-                .collect(),
-        };
-        rows.retain(|row| row.next == next);
-        Some(Row::agreed(&rows, network.size() - network.quorum())?.debited)
-    }
+        })
+        .collect();
+    Some(Row::agreed(&rows, network.size() - network.quorum())?.debited)
 }
 
 impl Client {
     /// Drafts `payment` for the next slot of `sender`. It needs no key.
     pub async fn draft(&self, sender: Address, payment: &Payment) -> Result<Draft, Error> {
-        let has_lanes = self.thaws_for(sender).await?;
         let shown = self.shown(sender).await?;
         let query = new_query(sender.lane(0));
         let nonce = query.nonce;
-        let (next, proof) = if has_lanes {
-            let (balance, proof) = self.prove_lane(query).await?;
-            (balance.counters.next, Proof::Lanes(proof))
-        } else {
-            let account = sender;
-            let (balance, proof) = self.prove(Query { nonce, account }).await?;
-            (balance.counters.next, Proof::FirstLane(proof))
-        };
+        let (balance, proof) = self.prove_lane(query).await?;
+        let next = balance.counters.next;
 
         // A transfer that is locked in this slot would conflict with the draft. The offline wallet
         // cannot be relied on to notice: it knows of one only if it signed it, and was not restored
@@ -123,29 +96,20 @@ impl Draft {
     /// Checks that the transfer can settle. Once signed, one that could not would hold its slot for ever.
     pub fn check(&self, network: &Network) -> Result<Counters, Error> {
         let transfer = &self.transfer;
-        let (nonce, account) = (self.nonce, transfer.sender);
-        let counters = match &self.proof {
-            Proof::FirstLane(_) if self.thaw.is_some() => return Err(Error::NoLanes),
-            Proof::FirstLane(proof) => proof.verify(network, &Query { nonce, account })?.counters,
-            Proof::Lanes(proof) => {
-                let query = LaneQuery {
-                    nonce,
-                    account,
-                    lane: self.thaw.as_ref().map_or(0, |grounds| grounds.lane),
-                };
-                let read = proof.verify(network, &query)?.counters;
-                if let Some(grounds) = &self.thaw {
-                    grounds.check(network, transfer, proof, &read)?;
-                }
-                Counters {
-                    next: read.next,
-                    credited: read.credited,
-                    debited: read.debited,
-                    undecided: read.undecided,
-                }
-            }
+        let query = LaneQuery {
+            nonce: self.nonce,
+            account: transfer.sender,
+            lane: self.thaw.as_ref().map_or(0, |grounds| grounds.lane),
         };
-        if self.thaw.is_some() {
+        let read = self.proof.verify(network, &query)?.counters;
+        let counters = Counters {
+            next: read.next,
+            credited: read.credited,
+            debited: read.debited,
+            undecided: read.undecided,
+        };
+        if let Some(grounds) = &self.thaw {
+            grounds.check(network, transfer, &self.proof, &read)?;
             return Ok(counters);
         }
         if transfer.sequence != counters.next {
@@ -175,7 +139,7 @@ impl Draft {
 
     /// What the account was debited before this draft, whose proof gave `counters`.
     fn debited(&self, network: &Network, counters: &Counters) -> u128 {
-        let exact = self.proof.debited_before(network, self.transfer.sequence);
+        let exact = debited_before(network, &self.proof, self.transfer.sequence);
         exact.unwrap_or(counters.debited)
     }
 
@@ -206,7 +170,7 @@ impl Draft {
             next: transfer.sequence,
             debited: counters.debited,
         };
-        if let Some(exact) = self.proof.debited_before(network, transfer.sequence) {
+        if let Some(exact) = debited_before(network, &self.proof, transfer.sequence) {
             before.debited = exact;
         } else if ours.next > transfer.lane().first() {
             before.debited = before.debited.max(ours.debited);

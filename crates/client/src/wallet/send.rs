@@ -378,7 +378,7 @@ impl Wallet {
 
     /// Sees to what may have stopped the rows from the slot `first` on: a rival, or an opening by another device.
     async fn after_refusal(&self, sent: Result<(), Error>, first: u64) -> Result<(), Error> {
-        let can_look = self.client.network().thaws() && !self.client.time_left().is_zero();
+        let can_look = !self.client.time_left().is_zero();
         let sequence = match &sent {
             Err(Error::Contested(proof)) => {
                 self.learn(vec![proof.first, proof.second]).await?;

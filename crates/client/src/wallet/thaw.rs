@@ -60,9 +60,6 @@ impl Signer {
 impl Wallet {
     /// Ends a contest, takes back what nothing can claim, and returns what stays held. Every payment does as much first.
     pub async fn thaw(&self, asked: Thaw) -> Result<Vec<Hold>, Error> {
-        if !self.client.can_thaw().await && asked.after_lost_device {
-            return Err(Error::NoLanes);
-        }
         let wallet = self.timed(1).after_waiting();
         wallet.look().await?;
         let wish = Wish {
@@ -145,8 +142,7 @@ impl Wallet {
     /// and paid them in the next, and a closed lane still pays what it can afford.
     pub(super) async fn check_lane(&self) -> Result<(), Error> {
         let named = self.transact(|books| Ok(books.next_named(0)?));
-        let thaws = self.client.thaws_for(self.address());
-        if named.await?.is_some() && thaws.await.map_err(unfinished)? {
+        if named.await?.is_some() {
             self.survey().await.map_err(unfinished)?;
         }
         Ok(())
@@ -191,8 +187,6 @@ impl Wallet {
             let step = rules.step_after(&top, &known, wish, stuck);
 
             let can_go_on = match step {
-                Step::Pay | Step::Finish(_) => true,
-                _ if !signer.network.thaws() => false,
                 Step::Open(opening) => signer.sign(&books, opening)?,
                 _ => true,
             };
@@ -321,7 +315,7 @@ impl Wallet {
         let shown = items.flat_map(|it| [it.transfer, it.proof.first, it.proof.second]);
         let mut shown: Vec<_> = shown.filter(|it| it.transfer.sender == owner).collect();
         // No list names an opening, or what one blocks.
-        if list.is_none_or(|list| list.unlisted > 0 && self.client.network().thaws()) {
+        if list.is_none_or(|list| list.unlisted > 0) {
             // The same ration covers these, so no payment may depend on them either.
             shown.extend(self.client.shown_by_any(owner).await);
         }
@@ -329,8 +323,7 @@ impl Wallet {
     }
 
     /// Stores transfers of the account, whose signatures have been checked.
-    pub(super) async fn learn(&self, mut shown: Vec<SignedTransfer>) -> Result<(), Error> {
-        shown.retain(|it| self.client.network().thaws() || it.transfer.lane().number == 0);
+    pub(super) async fn learn(&self, shown: Vec<SignedTransfer>) -> Result<(), Error> {
         self.transact(move |books| Ok(shown.iter().try_for_each(|it| books.learn(it))?))
             .await
     }

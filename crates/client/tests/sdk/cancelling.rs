@@ -134,7 +134,7 @@ async fn a_payment_that_a_validator_has_locked_is_left_to_it_and_gets_no_rival()
 #[tokio::test]
 async fn a_cancelled_payment_is_not_sent_whoever_shows_it() {
     for is_lane_closed in [false, true] {
-        let scene = Scene::thawing();
+        let scene = Scene::new();
         let wallet = scene.open(&[Honest]).await;
         let signed = wallet.sign(&[payment(100, "tea")]).await.unwrap();
         scene.fake.ledger().shown_unlocked = signed;
@@ -250,7 +250,7 @@ async fn a_call_that_is_still_retrying_stops_once_its_payment_is_cancelled() {
 /// Bug Z1821.
 #[tokio::test]
 async fn a_gateway_that_proves_a_contest_and_passes_on_neither_rival_stops_no_account() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Hoards(0), Hoards(1)]).await;
     scene.fake.ledger().hoard = wallet.sign(&[payment(100, "tea")]).await.unwrap();
     let outcome = wallet.cancel(0).await;
@@ -272,8 +272,7 @@ async fn a_payment_that_races_its_call_off_is_paid_or_cancelled() {
     scene.fake.ledger().locks = kept;
     scene.fake.ledger().contests = crate::fake::Contests::Deadlock;
     let outcome = wallet.cancel(0).await;
-    assert!(
-        !matches!(outcome, Err(Error::Contested(_))),
-        "the votes split"
-    );
+    let is_held = !wallet.held().await.unwrap().is_empty();
+    assert!(!is_held, "the votes split");
+    outcome.unwrap();
 }

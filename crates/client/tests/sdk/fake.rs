@@ -36,6 +36,7 @@ pub fn unopened() -> Address {
     key(0xee).address()
 }
 
+/// It was founded before lanes, which keeps the id that old outboxes have. Its committee thaws all the same, as after a roster.
 pub fn genesis() -> Genesis {
     Genesis {
         version: Genesis::VERSION,
@@ -116,7 +117,7 @@ pub struct Ledger {
     pub receipts_hang: bool,
     /// Every transfer that any gateway was ever sent.
     pub seen: Vec<Transfer>,
-    /// Every query that any gateway was ever sent.
+    /// Every query that any gateway was ever sent, without its lane.
     pub queries: Vec<Query>,
     /// Every slot that was withdrawn from a gateway that held it.
     pub withdrawn: Vec<Slot>,
@@ -158,15 +159,6 @@ impl Fake {
         }
     }
 
-    /// A network that can thaw.
-    pub fn thawing() -> Self {
-        let epoch = Genesis::EPOCH;
-        Self {
-            network: Network::new(Genesis { epoch, ..genesis() }).unwrap(),
-            ..Self::new()
-        }
-    }
-
     /// Ends when its gateways have had `count` more requests.
     pub async fn after_requests(&self, count: usize) {
         let goal = *self.requests.borrow() + count;
@@ -186,11 +178,6 @@ impl Fake {
 
     /// A client with one new gateway for each of `manners`.
     pub async fn client(&self, manners: &[Manner]) -> Client {
-        self.client_knowing(self.network.clone(), manners).await
-    }
-
-    /// The same, with its own view of the `network`.
-    pub async fn client_knowing(&self, network: Network, manners: &[Manner]) -> Client {
         let mut listeners = Vec::new();
         for _ in manners {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -233,7 +220,7 @@ impl Fake {
         }
 
         let hedge = Duration::from_millis(50);
-        Client::new(network, &urls)
+        Client::new(self.network.clone(), &urls)
             .unwrap()
             .with_hedge(hedge)
             .with_copy_after(hedge)
@@ -311,7 +298,7 @@ impl Fake {
         ledger.allowance = ledger.allowance.map(|left| left - 1);
         match self.manner {
             Manner::Refuses(code) => Err(code),
-            Manner::Honest
+            Manner::Honest | Manner::Drips
                 if *ledger.settled.entry(transfer.slot()).or_insert(transfer) != transfer =>
             {
                 Err(Code::Conflict)
@@ -348,7 +335,8 @@ impl Fake {
                 ..problem(Code::Conflict)
             }));
         }
-        if let Some(problem) = self.refusal(signed) {
+        let is_passed_on = self.ledger().allowance != Some(0);
+        if is_passed_on && let Some(problem) = self.refusal(signed) {
             self.ledger().seen.push(signed.transfer);
             return Err(problem.into());
         }
@@ -542,9 +530,7 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
     }
 
     let mut counters = fake.counters(query.account);
-    if fake.network.thaws()
-        && let [closed, .., top] = &fake.rows(query.account)[..]
-    {
+    if let [closed, .., top] = &fake.rows(query.account)[..] {
         let is_shown = closed.balance > RESERVE && !query.nonce.knows_lanes();
         counters.next = if is_shown { closed.next } else { top.next };
         counters.debited = top.debited;

@@ -46,7 +46,7 @@ async fn with_two_payments_pending_a_wallet_can_sign_just_what_is_left() {
 /// Bug F2.
 #[tokio::test]
 async fn a_holder_does_not_count_a_request_that_was_dropped() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     give_part(&scene, 900).await.unwrap();
     pay_elsewhere(&scene, 20).await;
     give_part(&scene, 500).await.unwrap();
@@ -55,7 +55,7 @@ async fn a_holder_does_not_count_a_request_that_was_dropped() {
 /// Bug F22.
 #[tokio::test]
 async fn a_holder_signs_again_once_its_dropped_opening_can_no_longer_be_certified() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let client = scene.fake.client(&[Honest]).await;
     let opening = client.draft_thaw(scene.fake.sender, Some(1)).await;
     holder(&scene).reserve(&opening.unwrap().unwrap()).unwrap();

@@ -28,7 +28,7 @@ fn times_paid(scene: &Scene, payment: &Payment) -> usize {
 #[tokio::test]
 async fn a_repeat_does_not_send_into_a_closed_lane_what_another_copy_has_paid_in_the_new_one() {
     for as_list in [false, true] {
-        let scene = Scene::thawing();
+        let scene = Scene::new();
         let queue = [payment(20, "a"), rent(&scene)];
         let wallet = scene.open(&[Honest]).await;
         let first = wallet.sign(&queue).await.unwrap()[0];
@@ -55,7 +55,7 @@ async fn a_repeat_does_not_send_into_a_closed_lane_what_another_copy_has_paid_in
 
 #[tokio::test]
 async fn cancelling_signs_no_rival_to_a_payment_that_another_device_has_locked() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
     wallet.sign(&[rent(&scene)]).await.unwrap();
     let theirs = scene.elsewhere(0, 30);
@@ -73,7 +73,7 @@ async fn cancelling_signs_no_rival_to_a_payment_that_another_device_has_locked()
 async fn a_payment_is_not_called_cancelled_if_another_copy_has_paid_its_id() {
     // The other copy pays it in the slot that ours was signed for, or in the next.
     for slot in [1, 2] {
-        let scene = Scene::thawing();
+        let scene = Scene::new();
         let wallet = scene.open(&[Honest]).await;
         let (other, _folder) = scene.restore().await;
         other.pay(payment(20, "a")).await.unwrap();
@@ -105,7 +105,7 @@ async fn a_payment_is_not_called_cancelled_if_another_copy_has_paid_its_id() {
 
 #[tokio::test]
 async fn an_opening_after_a_lost_device_costs_one_reserve_though_it_has_to_be_repeated() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let asked = Thaw {
         after_lost_device: true,
         ..Thaw::default()
@@ -129,7 +129,7 @@ async fn an_opening_after_a_lost_device_costs_one_reserve_though_it_has_to_be_re
 
 #[tokio::test]
 async fn an_id_is_not_paid_again_if_every_gateway_hides_that_it_is_held() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
     let held = wallet.sign(&[rent(&scene)]).await.unwrap()[0];
     scene.fake.ledger().locks = vec![held, scene.elsewhere(0, 30)];
@@ -176,7 +176,7 @@ fn deadlock(scene: &Scene, lighter: SignedTransfer) {
 
 #[tokio::test]
 async fn an_id_that_a_gateway_kept_from_a_closed_lane_is_paid_once() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
     let queue = [payment(20, "a"), rent(&scene)];
     let queue = wallet.sign(&queue).await.unwrap();
@@ -187,7 +187,7 @@ async fn an_id_that_a_gateway_kept_from_a_closed_lane_is_paid_once() {
 /// Every gateway hides it, or else its own wallet sends it late: after a read that the thaw followed, or beside one.
 #[tokio::test]
 async fn an_id_that_is_a_third_rival_is_paid_once() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
     let kept = wallet.sign(&[rent(&scene)]).await.unwrap()[0];
     deadlock(&scene, scene.elsewhere(0, 20));
@@ -197,7 +197,7 @@ async fn an_id_that_is_a_third_rival_is_paid_once() {
 
 #[tokio::test]
 async fn an_id_behind_the_rival_of_a_refund_is_paid_once() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
     let queue = [payment(20, "a"), payment(11, "b"), rent(&scene)];
     let queue = wallet.sign(&queue).await.unwrap();
@@ -217,7 +217,7 @@ async fn an_id_behind_the_rival_of_a_refund_is_paid_once() {
 
 #[tokio::test]
 async fn beside_a_deadlock_only_an_id_that_the_lane_can_afford_needs_consent() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     deadlock(&scene, scene.elsewhere(0, 20));
     let wallet = scene.open(&[Honest]).await;
     let unnamed = Payment {
@@ -242,7 +242,7 @@ fn dated_ahead() -> Reference {
 /// Bug Z490. A signature has no time, so this one stands for one from before the thaw, of an order that was dated too late.
 #[tokio::test]
 async fn an_order_that_its_shop_dated_ahead_is_paid_once() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     deadlock(&scene, scene.elsewhere(0, 20));
     let wallet = scene.open(&[Honest]).await;
     wallet.thaw(Thaw::default()).await.unwrap();
@@ -265,7 +265,7 @@ async fn an_order_that_its_shop_dated_ahead_is_paid_once() {
 /// Bug Z493. Another copy's transfer for the row wins the contested slot, and that is what makes ours void.
 #[tokio::test]
 async fn a_row_that_becomes_void_between_two_runs_is_paid_once() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
     let queue = [payment(20, "a"), payment(11, "b"), rent(&scene)];
     let queue = wallet.sign(&queue).await.unwrap();
@@ -288,7 +288,7 @@ async fn a_row_that_becomes_void_between_two_runs_is_paid_once() {
 #[tokio::test]
 async fn a_row_that_another_process_makes_void_is_paid_once() {
     let stop_after = async |waits: usize| {
-        let scene = Scene::thawing();
+        let scene = Scene::new();
         let wallet = scene.open(&[Honest]).await;
         let queue = [payment(20, "a"), payment(11, "b"), rent(&scene)];
         let queue = wallet.sign(&queue).await.unwrap();
@@ -323,7 +323,7 @@ async fn a_row_that_another_process_makes_void_is_paid_once() {
 /// Bug Z561. Lanes 0, 1 and 3 are open. Lane 2 opens after its own read, and before that of lane 1, which it cuts.
 #[tokio::test]
 async fn an_opening_that_settles_between_two_reads_hides_no_hold() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let account = scene.fake.sender;
     let opening = |lane, base| Transfer::opening(account.lane(lane), base);
     settle(&scene, opening(1, 50));
@@ -341,15 +341,13 @@ async fn an_opening_that_settles_between_two_reads_hides_no_hold() {
 async fn a_device_that_is_shown_no_roster_does_not_repeat_a_payment_in_a_closed_lane() {
     for has_signed in [false, true] {
         let scene = Scene::new();
-        let uninformed = lantern_protocol::Network::new(crate::fake::genesis()).unwrap();
-        let client = scene.fake.client_knowing(uninformed, &[Honest]).await;
+        let client = scene.fake.client(&[Honest]).await;
         let open = || Wallet::open(scene.folder.path(), client.clone()).unwrap();
         if has_signed {
             open().sign(&[rent(&scene)]).await.unwrap();
         }
 
         let opening = Transfer::opening(scene.fake.sender.lane(1), 100);
-        scene.fake.network.follow_read(opening.slot());
         settle(&scene, opening);
         let Payment {
             recipient,

@@ -169,7 +169,7 @@ async fn an_id_is_not_called_cancelled_if_it_was_paid_in_an_earlier_slot() {
 /// Bug F25.
 #[tokio::test]
 async fn an_id_whose_transfer_from_elsewhere_became_void_can_be_paid() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let rent = payment(100, "rent").stamped(scene.fake.sender);
     let kept = scene
         .restore()
@@ -395,7 +395,7 @@ async fn a_reference_that_is_taken_for_one_id_may_still_have_paid_a_beaten_one()
 #[tokio::test]
 async fn an_id_is_not_called_void_if_another_copy_has_paid_it_in_the_new_lane() {
     for cancels in [false, true] {
-        let scene = Scene::thawing();
+        let scene = Scene::new();
         let wallet = with_indexer(&scene, &scene.open(&[Honest]).await).await;
         let rent = payment(100, "rent").stamped(wallet.address());
         wallet.sign(std::slice::from_ref(&rent)).await.unwrap();
@@ -441,7 +441,7 @@ async fn an_offline_folder_signs_no_reference_once_another_copy_has_taken_its_sl
 /// Bugs Z1655 and Z1656.
 #[tokio::test]
 async fn a_list_whose_rows_turn_out_void_names_each_that_was_paid_apart() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = with_indexer(&scene, &scene.open(&[Honest]).await).await;
     let wallet = wallet.in_order();
     let named = |amount, id| payment(amount, id).stamped(wallet.address());

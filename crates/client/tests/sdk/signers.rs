@@ -114,7 +114,7 @@ async fn a_late_signature_holds_up_no_call_and_is_used_by_the_next() {
 
 #[tokio::test]
 async fn a_signer_calls_off_what_it_failed_to_sign_and_opens_one_lane() {
-    let (scene, asked) = (Scene::thawing(), Asked::default());
+    let (scene, asked) = (Scene::new(), Asked::default());
     let wallet = open(&scene, &asked, Some(Fault::Fails)).await;
     wallet.pay(payment(100, "tea")).await.unwrap_err();
     assert!(matches!(
@@ -180,7 +180,7 @@ async fn no_secret_is_made_from_signatures_that_vary() {
 /// Bug Z665. No passphrase guards the outbox, so anyone who can alter the folder, or a backup, can add such a row.
 #[tokio::test]
 async fn a_key_at_hand_signs_no_row_that_it_finds_blank() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let forger = Device {
         key: key(&scene),
         once: Some(Fault::Fails),

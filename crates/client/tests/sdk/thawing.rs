@@ -12,7 +12,7 @@ const LANE: u64 = 1 << 40;
 
 /// An account whose next slot has a lock for `amount` from elsewhere, which will deadlock with any other.
 fn beside_a_rival(amount: u64) -> Scene {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let mut ledger = scene.fake.ledger();
     (ledger.locks, ledger.contests) = (vec![scene.elsewhere(0, amount)], Contests::Deadlock);
     drop(ledger);
@@ -46,7 +46,7 @@ pub fn settle(scene: &Scene, transfer: Transfer) {
 
 #[tokio::test]
 async fn the_losing_device_finishes_the_first_transfer_and_says_that_its_own_was_not_paid() {
-    for scene in [Scene::new(), Scene::thawing()] {
+    for scene in [Scene::new(), Scene::new()] {
         let theirs = scene.elsewhere(0, 30);
         scene.fake.ledger().locks = vec![theirs];
         scene.fake.ledger().contests = Contests::FirstWins;
@@ -56,17 +56,6 @@ async fn the_losing_device_finishes_the_first_transfer_and_says_that_its_own_was
         let receipt = wallet.pay(payment(20, "b")).await.unwrap();
         assert_eq!(receipt.transfer().sequence, 1);
     }
-}
-
-#[tokio::test]
-async fn a_network_that_cannot_thaw_gets_no_opening() {
-    let scene = Scene::new();
-    scene.fake.ledger().locks = vec![scene.elsewhere(0, 30)];
-    scene.fake.ledger().contests = Contests::Deadlock;
-    let (wallet, outcome) = collide(&scene, payment(20, "a")).await;
-    assert!(matches!(outcome, Err(Error::Contested(_))), "{outcome:?}");
-    assert!(scene.fake.ledger().seen.iter().all(|it| it.sequence == 0));
-    assert_eq!(wallet.find("a").await.unwrap().unwrap().fate, Fate::Pending);
 }
 
 #[tokio::test]
@@ -145,7 +134,7 @@ async fn queued_payments_that_no_validator_locked_are_not_held_and_can_be_paid_a
 
 #[tokio::test]
 async fn a_payout_that_meets_a_rival_midway_pays_each_other_row_once() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await.in_order();
     let rows: Vec<_> = (0..20)
         .map(|row| payment(20 + row, &row.to_string()))
@@ -173,7 +162,7 @@ async fn a_payout_that_meets_a_rival_midway_pays_each_other_row_once() {
 
 #[tokio::test]
 async fn an_opening_after_a_lost_device_leaves_nothing_for_its_hidden_payout() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let lost = scene.open(&[Refuses(Code::Invalid)]).await;
     let rows: Vec<_> = (0..20).map(|row| payment(10, &row.to_string())).collect();
     let hidden = lost.sign(&rows).await.unwrap();
@@ -199,7 +188,7 @@ async fn an_opening_after_a_lost_device_leaves_nothing_for_its_hidden_payout() {
 
 #[tokio::test]
 async fn a_gateway_that_shows_an_unlocked_rival_makes_nothing_held() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     scene.fake.ledger().shown_unlocked = [30, 900].map(|it| scene.elsewhere(0, it)).into();
     let wallet = scene.open(&[Honest]).await.not_paid_before();
     let receipt = wallet.pay(payment(20, "a")).await.unwrap();
@@ -303,7 +292,7 @@ async fn a_wallet_that_is_killed_at_any_step_of_a_thaw_signs_no_slot_and_pays_no
 /// Bug Z1830.
 #[tokio::test]
 async fn an_offline_folder_skips_only_a_lane_that_has_been_tried() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let client = scene.fake.client(&[Honest]).await;
     let mut cold = OfflineWallet::open(scene.folder.path(), scene.fake.network.clone()).unwrap();
     for (lane, is_signed) in [(3, false), (1, true), (3, false), (2, true)] {
@@ -316,7 +305,7 @@ async fn an_offline_folder_skips_only_a_lane_that_has_been_tried() {
 /// Bug Z2018.
 #[tokio::test]
 async fn an_opening_leaves_only_the_reserve_behind_if_the_one_before_it_was_lost() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let client = scene.fake.client(&[Honest]).await;
     let mut cold = OfflineWallet::open(scene.folder.path(), scene.fake.network.clone()).unwrap();
     for lane in [1, 2] {
@@ -332,7 +321,7 @@ async fn an_opening_leaves_only_the_reserve_behind_if_the_one_before_it_was_lost
 /// Bug Z1831.
 #[tokio::test]
 async fn an_account_that_cannot_afford_a_lane_is_not_called_frozen() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
     wallet
         .pay(payment(FUNDS - RESERVE - 1, "all"))
@@ -352,7 +341,7 @@ async fn an_account_that_cannot_afford_a_lane_is_not_called_frozen() {
 #[tokio::test]
 #[should_panic(expected = "money is held")]
 async fn a_rival_that_a_wallet_could_not_see_holds_no_money() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
     wallet.sign(&[payment(100, "tea")]).await.unwrap();
     scene.fake.ledger().locks = vec![scene.elsewhere(0, 300)];
@@ -366,7 +355,7 @@ async fn a_rival_that_a_wallet_could_not_see_holds_no_money() {
 #[tokio::test]
 #[should_panic(expected = "it was not ruled out")]
 async fn an_opening_rules_out_a_transfer_that_races_it() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let client = scene.fake.client(&[Honest]).await;
     let draft = client.draft_thaw(scene.fake.sender, Some(1)).await;
     let opening = scene.sign(draft.unwrap().unwrap().transfer);

@@ -1,6 +1,6 @@
 use crate::{
     fake::{Contests, FUNDS, Fake, Manner, Manner::*, RESERVE, key, unopened},
-    thawing::{left_behind, settle},
+    thawing::left_behind,
 };
 use futures_util::future::join_all;
 use lantern_client::{Error, Fate, KeyFile, Payment, Phrase, Thaw, Wallet};
@@ -16,14 +16,7 @@ pub struct Scene {
 
 impl Scene {
     pub fn new() -> Self {
-        Self::on(Fake::new())
-    }
-
-    pub fn thawing() -> Self {
-        Self::on(Fake::thawing())
-    }
-
-    fn on(mut fake: Fake) -> Self {
+        let mut fake = Fake::new();
         let phrase = Phrase::generate();
         let folder = tempfile::tempdir().unwrap();
         KeyFile::create(folder.path(), &phrase, 0, None).unwrap();
@@ -587,7 +580,7 @@ async fn assert_loses_at_most_the_hidden_transfer(scene: &Scene, wallet: &Wallet
 /// K4. The gateway releases what it sat on once it has the restored wallet's transfer too.
 #[tokio::test]
 async fn a_transfer_that_a_gateway_sits_on_costs_a_restored_wallet_no_more_than_its_amount() {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let lost = scene.open(&[Refuses(Code::Invalid)]).await;
     let held = lost.pay(payment(100, "a")).await;
     assert!(matches!(held, Err(Error::Pending(_))));
@@ -603,7 +596,7 @@ async fn a_transfer_that_a_gateway_sits_on_costs_a_restored_wallet_no_more_than_
 #[tokio::test]
 async fn a_small_hidden_transfer_holds_a_larger_payment_unless_the_wallet_first_opens_a_lane() {
     let left_after = async |after_lost_device| {
-        let scene = Scene::thawing();
+        let scene = Scene::new();
         scene.fake.ledger().locks = vec![scene.elsewhere(0, 20)];
         scene.fake.ledger().contests = Contests::Deadlock;
         // Its gateway shows no lock, and refuses what it has signed.
@@ -634,37 +627,6 @@ async fn a_small_hidden_transfer_holds_a_larger_payment_unless_the_wallet_first_
 }
 
 /// K4, on a network that was founded before lanes. The account freezes, but every answer is true.
-#[tokio::test]
-async fn where_no_account_can_thaw_a_transfer_that_a_gateway_sat_on_freezes_one_until_a_rival_wins()
-{
-    let scene = Scene::new();
-    let lost = scene.open(&[Refuses(Code::Invalid)]).await;
-    let held = lost.pay(payment(100, "a")).await;
-    assert!(matches!(held, Err(Error::Pending(_))));
-
-    let (restored, _folder) = scene.restore().await;
-    let ours = restored.sign(&[payment(60, "b")]).await.unwrap()[0];
-    let hidden = lost.pending(1).await.unwrap()[0].signed;
-    scene.fake.ledger().locks = vec![hidden];
-    scene.fake.ledger().contests = Contests::Deadlock;
-    for tried in [payment(60, "b"), payment(20, "c")] {
-        let met = restored.pay(tried).await;
-        let Err(Error::Contested(proof)) = met else {
-            panic!("{met:?}")
-        };
-        assert!([[ours, hidden], [hidden, ours]].contains(&[proof.first, proof.second]));
-    }
-    assert_eq!(restored.find("c").await.unwrap(), None);
-    let rivals = [ours.transfer, hidden.transfer];
-    assert!((scene.fake.ledger().seen.iter()).all(|it| rivals.contains(it)));
-
-    settle(&scene, hidden.transfer);
-    let beaten = restored.pay(payment(60, "b")).await;
-    assert!(matches!(beaten, Err(Error::Beaten(_))), "{beaten:?}");
-    let rest = payment(FUNDS - 100 - RESERVE, "c");
-    restored.pay(rest).await.unwrap();
-}
-
 /// Z186. One gateway hides a lock, and the other takes over five hedges to show it.
 #[tokio::test]
 async fn a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock() {
@@ -769,7 +731,7 @@ async fn a_wallet_remembers_a_lock_whose_slot_follows_one_that_has_only_just_set
 #[tokio::test]
 async fn a_lock_that_only_a_busy_gateway_would_show_costs_a_restored_wallet_no_more_than_its_amount()
  {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     scene.fake.ledger().refuses_looks = true;
     let wallet = beside_a_hidden_lock(&scene, Duration::ZERO, Duration::from_secs(120)).await;
     assert_loses_at_most_the_hidden_transfer(&scene, &wallet).await;
@@ -779,7 +741,7 @@ async fn a_lock_that_only_a_busy_gateway_would_show_costs_a_restored_wallet_no_m
 #[tokio::test]
 async fn a_lock_that_only_a_paused_gateway_would_show_costs_a_restored_wallet_no_more_than_its_amount()
  {
-    let scene = Scene::thawing();
+    let scene = Scene::new();
     let [look_takes, timeout] = [600, 120].map(Duration::from_secs);
     let wallet = beside_a_hidden_lock(&scene, look_takes, timeout).await;
     assert_loses_at_most_the_hidden_transfer(&scene, &wallet).await;

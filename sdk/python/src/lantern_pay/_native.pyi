@@ -135,7 +135,7 @@ class Wallet:
     def buy_depth(self, depth: int, *, at_most: int) -> None:
         """Stakes up to `at_most`, for good, so that one round trip confirms `depth` transfers. It is safe to repeat."""
     def even_if_frozen(self) -> Wallet:
-        """This wallet, but it pays a recipient that is frozen for good, or of which no quorum says."""
+        """This wallet. Every wallet pays a frozen recipient, who can thaw."""
     def not_paid_before(self) -> Wallet:
         """This wallet, for payments that raised `Unsure`, once you have checked that no other copy paid them."""
 

@@ -18,14 +18,17 @@ import {
   type SignedTransfer,
   type Transfer,
 } from "../../src/index.ts";
-import type { Query, ReadProof } from "../../src/read.ts";
+import { baseOf, firstOf, laneOf } from "../../src/lane.ts";
+import type { LaneProof, Query, ReadProof } from "../../src/read.ts";
 import { gatewayRank } from "../../src/retry.ts";
 import type { Bundle } from "../../src/receipt.ts";
 import { serve } from "./harness.ts";
 import { alice, bob, key, network } from "./vectors.ts";
 
 export const OPENING = 500_000n;
+const RESERVE = BigInt(network.genesis.parameters.reserve);
 const keys: Key[] = [];
+const sum = (all: Transfer[]) => all.reduce((total, { amount }) => total + BigInt(amount), 0n);
 const quorumOf = ({ quorum }: Network) =>
   Array.from({ length: quorum }, (_, id) => (keys[id] ??= key(id + 1)));
 
@@ -49,12 +52,26 @@ export class Ledger extends EventEmitter {
     return slots.length - new Set(slots).size;
   }
 
-  counters(account: string) {
-    const sum = (all: Transfer[]) => all.reduce((total, { amount }) => total + BigInt(amount), 0n);
+  /** The rows of `account` by their lanes, lowest first. */
+  rows(account: string) {
     const sent = this.transfers.filter(({ sender }) => sender === account);
     const opening = [alice.address, bob.address].includes(account) ? OPENING : 0n;
     const credited = opening + sum(this.transfers.filter(({ recipient }) => recipient === account));
-    return { next: sent.length, credited: `${credited}`, debited: `${sum(sent)}`, undecided: this.undecided };
+    const cuts = sent.filter((it) => baseOf(it) !== undefined).sort((a, b) => a.sequence - b.sequence);
+    const starts = [
+      { lane: 0, base: 0n },
+      ...cuts.map((it) => ({ lane: laneOf(it.sequence), base: baseOf(it)! })),
+    ];
+    return starts.map(({ lane, base }, at) => {
+      const own = sent.filter(({ sequence }) => laneOf(sequence) === lane);
+      const [debited, end] = [base + sum(own), starts[at + 1]?.base ?? credited];
+      return { lane, next: firstOf(lane) + own.length, debited, balance: end - debited };
+    });
+  }
+
+  counters(account: string) {
+    const { next, debited, balance } = this.rows(account).at(-1)!;
+    return { next, credited: `${debited + balance}`, debited: `${debited}`, undecided: this.undecided };
   }
 
   receipt(sender: string, sequence: number): Receipt | undefined {
@@ -73,12 +90,14 @@ export class Ledger extends EventEmitter {
   submit(signed: SignedTransfer): Receipt | string {
     const { transfer } = signed;
     this.seen.set(transferId(transfer), signed);
-    const { next, credited, debited } = this.counters(transfer.sender);
+    const row = this.rows(transfer.sender).findLast(({ lane }) => lane <= laneOf(transfer.sequence))!;
+    const base = baseOf(transfer);
     const settled = this.receipt(transfer.sender, transfer.sequence);
     if (settled)
       return transferId(settled.inclusion.transfer) === transferId(transfer) ? settled : "conflict";
-    if (this.stalled || transfer.sequence > next) return "pending";
-    if (BigInt(transfer.amount) > BigInt(credited) - BigInt(debited)) return "insufficient_funds";
+    if (this.stalled || (base === undefined && transfer.sequence > row.next)) return "pending";
+    if (base !== undefined && base < row.debited + RESERVE) return "conflict";
+    if (BigInt(transfer.amount) > row.balance) return "insufficient_funds";
     const receipt = certify(transfer);
     this.receipts.push(receipt);
     this.emit("settled");
@@ -111,6 +130,20 @@ export class Ledger extends EventEmitter {
     return { leaf: 0, leaves: 1, witnesses };
   }
 
+  readLane({ nonce, account, lane }: Query & { lane: number }, on = network): LaneProof {
+    const rows = this.rows(account);
+    const row = rows.find((it) => it.lane === lane) ?? { next: firstOf(lane), balance: 0n, debited: 0n };
+    const counters = {
+      lane_next: row.next,
+      lane_balance: `${row.balance}`,
+      lane_debited: `${row.debited}`,
+      ...this.counters(account),
+      paid: `${sum(this.transfers.filter(({ sender }) => sender === account))}`,
+      held: `${rows.slice(0, -1).reduce((held, { balance }) => held + balance - RESERVE, 0n)}`,
+    };
+    return proveLane({ nonce, account, lane }, counters, on);
+  }
+
   credits(query: Parameters<typeof creditsId>[0]) {
     const root = query.roots[0]!;
     const places = query.slots.map(
@@ -129,6 +162,33 @@ export class Ledger extends EventEmitter {
       signature: key.sign("lantern/credits", message),
     }));
   }
+}
+
+/** A quorum's word that these are the `counters` of a lane. */
+export function proveLane(
+  { nonce, account, lane }: Query & { lane: number },
+  counters: LaneProof["witnesses"][number]["counters"],
+  on = network,
+): LaneProof {
+  const numbers = join(
+    u64(counters.lane_next),
+    decimal(counters.lane_balance, 8),
+    decimal(counters.lane_debited, 16),
+    u64(counters.next),
+    ...[counters.credited, counters.debited, counters.paid].map((total) => decimal(total, 16)),
+    decimal(counters.held, 8),
+    bool(counters.undecided),
+  );
+  const root = hash("leaf", hex(nonce, 16), addressBytes(account), u16(lane), numbers);
+  const witnesses = quorumOf(on).map((key, signer) => {
+    return {
+      signer,
+      counters,
+      path: [],
+      signature: key.sign("lantern/lanes", on.message(join(u32(1), root))),
+    };
+  });
+  return { leaf: 0, leaves: 1, witnesses };
 }
 
 export function certify(transfer: Transfer, on = network): Receipt {
@@ -205,10 +265,11 @@ async function route(ledger: Ledger, path: string, request: IncomingMessage) {
   if (kind === "transfers") return ledger.submit((await json(request)) as SignedTransfer);
   if (kind === "receipts") return ledger.deliver((await json(request)) as Receipt);
   if (path === "/v1/reads/credits") return ledger.credits((await json(request)) as any);
+  if (path === "/v1/reads/lane") return ledger.readLane((await json(request)) as any);
   if (kind === "reads") return ledger.read((await json(request)) as Query);
   return sequence
     ? (ledger.receipt(account, Number(sequence)) ?? "not_found")
-    : { pending: ledger.locks(account) };
+    : { locks: ledger.locks(account) };
 }
 
 function feed(ledger: Ledger, url: URL, response: ServerResponse, twist: Twist): void {

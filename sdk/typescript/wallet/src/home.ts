@@ -36,7 +36,6 @@ export function showHome(account: Account): void {
     proof.textContent = vouch(account);
     trouble.textContent = account.trouble;
     lane.textContent = account.isFrozen ? "Thaw this account" : "I have lost a device";
-    lane.hidden = !account.network.canThaw;
     news.draw();
     activity.draw();
   };

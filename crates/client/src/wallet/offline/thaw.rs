@@ -3,7 +3,7 @@
 //! An opening with too high a base would hold money for nothing. So its draft bears the signed transfers that it leaves
 //! room for, and the signer works the base out again. A draft that hides one only gets an opening that validators refuse.
 
-use super::{Draft, Proof};
+use super::Draft;
 use crate::{
     Client, Error, Rows,
     client::{agreed_row, new_query},
@@ -104,9 +104,6 @@ impl Client {
         owner: Address,
         lane: Option<u16>,
     ) -> Result<Option<Draft>, Error> {
-        if !self.can_thaw().await {
-            return Err(Error::NoLanes);
-        }
         let (rules, mut tried) = (self.rules(owner), Vec::new());
         loop {
             let shown = self.shown(owner).await?;
@@ -150,7 +147,7 @@ impl Client {
                 unshown: Vec::new(),
                 transfer,
                 nonce: query.nonce,
-                proof: Proof::Lanes(proof),
+                proof,
                 thaw: Some(Grounds { lane: 0, shown }),
             }));
         }
@@ -180,7 +177,7 @@ impl Client {
                     unshown: Vec::new(),
                     transfer,
                     nonce: query.nonce,
-                    proof: Proof::Lanes(self.prove_lane(query).await?.1),
+                    proof: self.prove_lane(query).await?.1,
                     thaw: Some(Grounds {
                         lane: query.lane,
                         shown,

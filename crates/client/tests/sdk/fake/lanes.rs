@@ -87,9 +87,6 @@ impl Fake {
                 ..problem(Code::Conflict)
             });
         }
-        if !self.network.thaws() {
-            return None;
-        }
 
         let mut rows = self.rows(transfer.sender);
         rows.retain(|row| row.lane() <= transfer.lane());
@@ -115,6 +112,8 @@ pub(super) async fn read(
     State(fake): State<Fake>,
     Json(query): Json<LaneQuery>,
 ) -> Json<LaneProof> {
+    let (nonce, account) = (query.nonce, query.account);
+    fake.ledger().queries.push(Query { nonce, account });
     fake.pass_read().await;
     let is_above = |it: Transfer| it.lane().number == query.lane + 1;
     while fake.ledger().opens_once_read.is_some_and(is_above) {
