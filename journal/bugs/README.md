@@ -914,3 +914,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4221](Z4221-settled-between-a-read-and-its-list.md) | 3 | A payment that settles between a read and its list is in neither | Partly fixed |
 | [Z4222](Z4222-an-empty-write-off.md) | 3 | A write-off records an empty line, and halts for nothing | Fixed |
 | [Z4240](Z4240-what-the-thawing-mocks-showed.md) | 2 | TypeScript sent a timed-out payment without asking its shop, and waited out a final refusal (Z4241) | Fixed |
+| [Z4242](Z4242-twins-of-misread-input.md) | 2 | The command took `1.000` for one, and the SDKs made a folder named `~` (Z4243) | Fixed |

@@ -5,7 +5,7 @@ use crate::{
     output::Output,
 };
 use anyhow::{Context as _, Result};
-use lantern_client::{PaymentLink, ShopKeys, parse_amount};
+use lantern_client::{PaymentLink, ShopKeys, parse_typed_amount};
 use lantern_protocol::Reference;
 use serde_json::json;
 
@@ -34,7 +34,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     };
 
     let network = args.folder.genesis()?;
-    let amount = Some(parse_amount(&amount, network.genesis().decimals)?);
+    let amount = Some(parse_typed_amount(&amount, network.genesis().decimals)?);
     let reference = Some(Reference(rand::random()));
     let mut link = PaymentLink {
         recipient,

@@ -6,7 +6,7 @@ use crate::{
     sign::describe,
 };
 use anyhow::Result;
-use lantern_client::{Payment, parse_amount};
+use lantern_client::{Payment, parse_typed_amount};
 use lantern_protocol::{Address, Reference};
 use serde_json::json;
 use std::path::PathBuf;
@@ -45,7 +45,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         Some((recipient, amount)) => {
             let payment = Payment {
                 recipient,
-                amount: parse_amount(&amount, client.network().genesis().decimals)?,
+                amount: parse_typed_amount(&amount, client.network().genesis().decimals)?,
                 reference: args.reference.unwrap_or_default(),
                 key: None,
             };

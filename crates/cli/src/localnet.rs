@@ -56,7 +56,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let parameters = Parameters {
         checkpoint_turn_ms: 2_000,
         checkpoint_bytes: args.checkpoint_bytes,
-        reserve: lantern_client::parse_amount(&args.reserve, folder::DECIMALS)
+        reserve: lantern_client::parse_typed_amount(&args.reserve, folder::DECIMALS)
             .context("--reserve")?,
         ..Parameters::default()
     };

@@ -8,7 +8,7 @@ use crate::{
     prose,
 };
 use anyhow::{Result, ensure};
-use lantern_client::{Payment, Review, Stake, Wallet, parse_amount};
+use lantern_client::{Payment, Review, Stake, Wallet, parse_typed_amount};
 use lantern_protocol::{BASE_DEPTH, MAX_DEPTH, MAX_RUN, Network};
 use serde_json::json;
 use std::io::{IsTerminal as _, stdin};
@@ -120,7 +120,7 @@ impl StakeOptions {
         let ceiling = self
             .stake_up_to
             .as_ref()
-            .map(|text| parse_amount(text, network.genesis().decimals));
+            .map(|text| parse_typed_amount(text, network.genesis().decimals));
         let ceiling = ceiling.transpose()?;
         let useful = review.unsigned.div_ceil(PAYOUT_ROUND_TRIPS);
         if self.no_stake || parameters.stake_for(useful) == 0 {

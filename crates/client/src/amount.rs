@@ -12,6 +12,8 @@ pub enum AmountError {
     TooPrecise(u8),
     #[error("this amount is more than any network can hold")]
     TooLarge,
+    #[error("{0}.{1} could be thousands or decimals; write {0}{1}, or leave out the zeros at the end")]
+    MayBeThousands(String, String),
 }
 
 /// The number of smallest units in `text`, on a network that has `decimals` digits after the point.
@@ -35,6 +37,21 @@ pub fn parse_amount(text: &str, decimals: u8) -> Result<u64, AmountError> {
             units.checked_mul(10)?.checked_add(u64::from(digit - b'0'))
         })
         .ok_or(AmountError::TooLarge)
+}
+
+/// As [`parse_amount`], for text that a person has typed. It refuses `1.000` and `2.500`, unless the network writes amounts so.
+pub fn parse_typed_amount(text: &str, decimals: u8) -> Result<u64, AmountError> {
+    let units = parse_amount(text, decimals)?;
+    match text.split_once('.') {
+        Some((whole, group))
+            if decimals != 3
+                && (whole.len() <= 3 && !whole.starts_with('0'))
+                && (group.len() == 3 && group.ends_with('0')) =>
+        {
+            Err(AmountError::MayBeThousands(whole.into(), group.into()))
+        }
+        _ => Ok(units),
+    }
 }
 
 /// `units` as people write it, with exactly `decimals` digits after the point.
@@ -69,6 +86,18 @@ mod tests {
                     Ok(units)
                 );
             }
+        }
+    }
+
+    /// Bug Z4242.
+    #[test]
+    fn a_typed_point_that_may_mark_thousands_is_refused() {
+        for (text, decimals) in [("1.000", 0), ("1.000", 2), ("12.500", 2), ("100.250", 6)] {
+            let refusal = parse_typed_amount(text, decimals).unwrap_err();
+            assert!(matches!(refusal, AmountError::MayBeThousands(..)), "{text}");
+        }
+        for (text, decimals) in [("1.00", 2), ("0.500", 2), ("1000.000", 2), ("1.000", 3), ("1.005", 6)] {
+            assert!(parse_typed_amount(text, decimals).is_ok(), "{text}");
         }
     }
 

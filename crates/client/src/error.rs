@@ -213,6 +213,11 @@ pub enum Error {
     TestKey,
     #[error("{0} already holds a wallet, and nothing was changed; choose another folder")]
     WalletExists(PathBuf),
+    #[error(
+        "nothing expands `~` or a variable in {0}, so write the whole path; no wallet was made. If that really is \
+         its name, begin it with ./"
+    )]
+    Unexpanded(PathBuf),
     #[error("{0} holds no wallet; create one, or restore one from its recovery phrase")]
     NoWallet(PathBuf),
     #[error(
@@ -343,6 +348,7 @@ impl Error {
             Self::TestKey => "test_key",
             Self::WalletExists(_)
             | Self::NoWallet(_)
+            | Self::Unexpanded(_)
             | Self::Damaged(_)
             | Self::ForeignOutbox(..)
             | Self::File(..)

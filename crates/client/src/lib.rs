@@ -13,7 +13,7 @@ mod wallet;
 mod web;
 mod webhook;
 
-pub use amount::{AmountError, format_amount, format_money, parse_amount};
+pub use amount::{AmountError, format_amount, format_money, parse_amount, parse_typed_amount};
 pub use client::{
     Client, Counted, History, HistoryPage, Paid, Payments, Rows, SilenceLimited, Skipped, Totals,
     UndecidedList, gateway_rank,

@@ -4,12 +4,18 @@
 // name exists, so exactly one process wins, and nobody ever sees half a file.
 
 import { randomUUID } from "node:crypto";
+import { existsSync } from "node:fs";
 import { link, mkdir, open, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
 import type { Store } from "./outbox.ts";
 
 /** A store under `root`, which must be on a local disk. Any number of processes may share it. */
 export function fileStore(root: string): Store {
+  // One that is there already holds an outbox, which must not be left behind.
+  if (/^[~$%]/.test(root) && !existsSync(root))
+    throw new RangeError(
+      `Nothing expands ~ or a variable in ${root}, so write the whole path. If that really is its name, begin it with ./`,
+    );
   const made = new Set<string>();
   const locate = async (folder: string) => {
     const path = resolve(root, folder);

@@ -45,3 +45,7 @@ test("tabs of one browser", async (t) => {
   };
   await race(await Promise.all([1, 2, 3].map(inTab)));
 });
+
+test("no store is made in a folder that a shell would have expanded (Z4243)", () => {
+  for (const root of ["~/outbox", "$HOME/outbox"]) assert.throws(() => fileStore(root), /write the whole path/);
+});

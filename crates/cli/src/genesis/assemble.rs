@@ -7,7 +7,7 @@ use crate::{
     table::Money,
 };
 use anyhow::{Context as _, Result};
-use lantern_client::parse_amount;
+use lantern_client::parse_typed_amount;
 use lantern_net::{NetworkFolder, Peers};
 use lantern_protocol::{Genesis, Millis, Network, Parameters};
 use std::{collections::BTreeMap, path::PathBuf};
@@ -66,7 +66,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         delay_ms: args.delay_ms,
         checkpoint_turn_ms: args.checkpoint_turn_ms,
         checkpoint_bytes: args.checkpoint_bytes,
-        reserve: parse_amount(args.reserve.as_deref().unwrap_or("0"), args.decimals)
+        reserve: parse_typed_amount(args.reserve.as_deref().unwrap_or("0"), args.decimals)
             .context("--reserve")?,
         ..Parameters::default()
     };

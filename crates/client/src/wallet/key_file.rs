@@ -67,6 +67,10 @@ impl KeyFile {
         account: u32,
         secret: Secret,
     ) -> Result<Self, Error> {
+        // A key in a folder named `~` is soon deleted, or committed.
+        if folder.to_string_lossy().starts_with(['~', '$', '%']) {
+            return Err(Error::Unexpanded(folder.into()));
+        }
         let file = Self {
             version: VERSION,
             address,

@@ -123,3 +123,13 @@ fn a_misspelt_word_of_a_phrase_is_counted_from_one() {
         assert!(said.contains(&format!("word {place} is not")), "{said}");
     }
 }
+
+/// Bug Z4243.
+#[test]
+fn no_wallet_is_made_in_a_folder_that_a_shell_would_have_expanded() {
+    for (first, folder) in [("~", "~/wallet"), ("$HOME", "$HOME/wallet")] {
+        let made = KeyFile::create(folder.as_ref(), &Phrase::generate(), 0, None);
+        assert!(matches!(made, Err(Error::Unexpanded(_))));
+        assert!(!std::path::Path::new(first).exists());
+    }
+}
