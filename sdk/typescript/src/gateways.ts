@@ -9,6 +9,7 @@ import { demand, LanternError } from "./errors.ts";
 import { Pulses, type Ask } from "./health.ts";
 import { BINARY, decodeReceipt } from "./receipt-bytes.ts";
 import type { Receipt } from "./receipt.ts";
+import { Silence } from "./silence.ts";
 import { backoff, lastCall, sleep, within, type Stops } from "./time.ts";
 import type { Equivocation, SignedTransfer } from "./transfer.ts";
 
@@ -58,24 +59,22 @@ export function problemsIn(error: unknown): Problem[] {
   return cause instanceof AggregateError ? cause.errors.filter((it) => it instanceof Problem) : [];
 }
 
-async function request<T>(
-  url: string,
-  headers: Record<string, string>,
-  signal: AbortSignal,
-  body?: unknown,
-): Promise<T> {
+function send(url: string, headers: Record<string, string>, signal: AbortSignal, body?: unknown): Promise<Response> {
   const post = {
     method: "POST",
     headers: { ...headers, "content-type": "application/json" },
     body: JSON.stringify(body),
   };
-  const response = await fetch(url, {
+  return fetch(url, {
     ...NO_REDIRECT,
     signal,
     headers,
     // No browser caches a post, and with this it would repeat the preflight of each.
     ...(body === undefined ? { cache: "no-store" } : post),
   });
+}
+
+async function answerOf<T>(response: Response): Promise<T> {
   if (response.status === 200 && response.headers.get("content-type") === BINARY)
     return decodeReceipt(await bytesOf(response)) as T;
 
@@ -123,11 +122,13 @@ export class Gateways {
   #urls: string[];
 
   readonly #tokens: [gateway: string, token: string][];
+  readonly #silences: [gateway: string, Silence][];
 
   constructor(urls: string[], tokens: Record<string, string> = {}, detourMs?: number) {
     if (urls.length === 0) throw new RangeError("A client needs at least one gateway.");
     this.#urls = [...new Set(urls.map(normalUrl))];
     this.pulses = new Pulses(this.#urls, this.#pulse, detourMs);
+    this.#silences = this.#urls.map((url) => [url, new Silence((signal) => this.#hasNoBacklog(url, signal))]);
 
     this.#tokens = Object.entries(tokens).map(([url, token]) => [normalUrl(url), token]);
     for (const [url] of this.#tokens) {
@@ -147,12 +148,12 @@ export class Gateways {
 
   /** Gets `url`, or posts `body` to it. The caller must verify what comes back. */
   request<T>(url: string, signal: AbortSignal, body?: unknown): Promise<T> {
-    return request(url, this.headers(url), signal, body);
+    return this.#request(url, this.headers(url), signal, body);
   }
 
   /** The same, for a route that gives a receipt. A gateway that answers in JSON all the same is understood. */
   requestReceipt(url: string, signal: AbortSignal, body?: unknown): Promise<Receipt> {
-    return request(url, { ...this.headers(url), accept: BINARY }, signal, body);
+    return this.#request(url, { ...this.headers(url), accept: BINARY }, signal, body);
   }
 
   get urls(): readonly string[] {
@@ -217,6 +218,18 @@ export class Gateways {
       this.#urls = this.#ledBy(won.url);
       return won.value;
     });
+  }
+
+  #request<T>(url: string, headers: Record<string, string>, signal: AbortSignal, body?: unknown): Promise<T> {
+    const [, silence] = this.#silences.find(([gateway]) => url.startsWith(`${gateway}/v1/`))!;
+    return silence.outlast((it) => send(url, headers, it, body), answerOf<T>, signal);
+  }
+
+  /** It rejects only if there is no answer. */
+  async #hasNoBacklog(gateway: string, signal: AbortSignal): Promise<boolean> {
+    const url = `${gateway}/v1/pulse`;
+    const pulse = answerOf<{ backlog?: boolean }>(await send(url, this.headers(url), signal));
+    return pulse.then(({ backlog }) => backlog === false).catch(() => false);
   }
 
   readonly #pulse: Ask = async (url, signal) => {

@@ -1,6 +1,6 @@
 //! One gateway, over HTTP. Whatever it sends is bounded in size, and none of it is checked here.
 
-use super::record::{Record, note_connection};
+use super::{connections::Connections, record::Record};
 use crate::{Error, Hint, UrlKind};
 use lantern_protocol::{
     Equivocation, Receipt, SignedTransfer,
@@ -18,13 +18,9 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tower::util::MapResponseLayer;
 
 /// The most that a gateway may send as one answer, message or event.
 pub const MAX_ANSWER: usize = 64 << 20;
-
-/// How long any connection may be silent before it counts as dead. A gateway holds a request for up to 30 s.
-const LONGEST_HOLD: Duration = Duration::from_secs(35);
 
 /// How long to leave a gateway alone after a miss, unless it asks for longer.
 pub const PAUSE: Duration = Duration::from_millis(200);
@@ -68,7 +64,7 @@ pub fn keep_weightier(kept: &mut Hint, new: Hint) {
 pub struct Gateway {
     pub url: Arc<str>,
     pub record: Record,
-    http: reqwest::Client,
+    connections: Arc<Connections>,
     /// Marked as sensitive, so that `Debug` does not show it.
     authorization: Option<HeaderValue>,
 }
@@ -88,13 +84,9 @@ impl Gateway {
 
         let mut clients = BTreeMap::new();
         for kind in BTreeSet::from_iter(urls.iter().map(|url| UrlKind::of(url))) {
-            let http = (kind.client())
-                .read_timeout(LONGEST_HOLD)
-                .connector_layer(MapResponseLayer::new(note_connection))
-                .http1_only()
-                .build();
-            let http = http.map_err(|error| Error::Url(format!("{first} ({error})")))?;
-            clients.insert(kind, http);
+            let connections = Connections::new(kind);
+            let connections = connections.map_err(|error| Error::Url(format!("{first} ({error})")));
+            clients.insert(kind, Arc::new(connections?));
         }
         Ok(urls
             .iter()
@@ -102,7 +94,7 @@ impl Gateway {
             .map(|(&url, record)| Self {
                 record,
                 url: url.into(),
-                http: clients[&UrlKind::of(url)].clone(),
+                connections: clients[&UrlKind::of(url)].clone(),
                 authorization: None,
             })
             .collect())
@@ -138,8 +130,7 @@ impl Gateway {
 
     /// Asks for the receipt of `signed`.
     pub async fn pay(&self, signed: &SignedTransfer) -> Result<Receipt, Miss> {
-        let request = self.http.post(format!("{}/v1/transfers", self.url));
-        self.receipt(request.json(signed)).await
+        self.receipt(self.posting("/v1/transfers", signed)).await
     }
 
     /// Sends a `request` for a receipt, in the binary form. A gateway that answers in JSON all the same is understood.
@@ -159,12 +150,12 @@ impl Gateway {
 
     /// A `GET` of `path`, still to be sent.
     pub fn request(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.url))
+        self.connections.client().get(format!("{}{path}", self.url))
     }
 
     /// A `POST` of `body` to `path`, still to be sent.
     pub fn posting(&self, path: &str, body: &impl Serialize) -> RequestBuilder {
-        self.http.post(format!("{}{path}", self.url)).json(body)
+        self.connections.client().post(format!("{}{path}", self.url)).json(body)
     }
 
     /// Sends `request`. Any status but the `expected` one is a miss.
@@ -185,7 +176,9 @@ impl Gateway {
         if let Some(header) = &self.authorization {
             request = request.header(AUTHORIZATION, header.clone());
         }
-        request.send().await.map_err(|error| self.broke(&error))
+        let request = request.build().map_err(|error| self.broke(&error))?;
+        let response = self.connections.send(&self.url, request).await;
+        response.map_err(|error| self.broke(&error))
     }
 
     /// What a `response` with an unwanted status says.

@@ -3,6 +3,7 @@
 mod backups;
 mod cancelling;
 mod client;
+mod connections;
 mod copies;
 mod fake;
 mod funds;
