@@ -126,7 +126,7 @@ async fn a_subscriber_is_told_of_a_gateways_gap_only_if_it_lacks_a_payment() {
     let net = Net::start("");
     let client = Client::new(net.network().clone(), &[hostile(&net).await]).unwrap();
     let bob = net.address("bob");
-    let mut payments = client.payments(bob, None).holding(100_000, []);
+    let mut payments = client.payments(bob, None).holding(100_000, []).trusting_opening();
     let _payer = keep_paying(&net, bob);
 
     pay_bob(&net, 0, BESIDE_A_GAP, Reference::default()).await;
@@ -143,6 +143,42 @@ async fn a_subscriber_is_told_of_a_gateways_gap_only_if_it_lacks_a_payment() {
     );
 }
 
+/// Whether a busy shop that has told its SDK no sum is told of a gap: first when it has missed nothing, and then when it has.
+async fn gaps_with_no_sum(net: &Net, shop: Address) -> [bool; 2] {
+    let client = Client::new(net.network().clone(), &[hostile(net).await]).unwrap();
+    let mut payments = client.payments(shop, None);
+    let pay = async |sequence, amount| {
+        let signed = net.sign("bob", sequence, shop, amount);
+        net.client().pay(&signed).await.unwrap();
+    };
+    pay(0, 100).await;
+    let _payer = keep_paying(net, shop);
+
+    pay(1, BESIDE_A_GAP).await;
+    let first = timeout(PATIENCE, reports_the_gap(&mut payments)).await;
+    pay(2, HIDDEN).await;
+    pay(3, BESIDE_A_GAP).await;
+    let second = timeout(PATIENCE, reports_the_gap(&mut payments)).await;
+    [first.unwrap(), second.unwrap()]
+}
+
+/// K11.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_shop_that_gives_no_sum_is_told_of_a_gap_only_if_it_lacks_a_payment() {
+    let shop = lantern_protocol::SecretKey::from_seed(&[9; 32]).address();
+    assert_eq!(gaps_with_no_sum(&Net::start(""), shop).await, [false, true]);
+}
+
+/// What is left of K11. The answer is "not known", where 0.2.0 knew.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a gap, though nothing was missed")]
+async fn so_is_one_that_had_money_before_its_feed_began() {
+    let net = Net::start("");
+    let [before, after] = gaps_with_no_sum(&net, net.address("shop")).await;
+    assert!(after, "a missed payment had no gap");
+    assert!(!before, "a gap, though nothing was missed");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_of_many_accounts_settles_a_gap_from_its_own_sums() {
     let net = Net::start("");
@@ -151,7 +187,7 @@ async fn a_feed_of_many_accounts_settles_a_gap_from_its_own_sums() {
     let mut payments = client
         .payments_to_many(&accounts, None)
         .unwrap()
-        .holding(100_000, []);
+        .holding(100_000, []).trusting_opening();
 
     pay_bob(&net, 0, BESIDE_A_GAP, Reference::default()).await;
     assert_eq!(

@@ -80,6 +80,11 @@ pub enum Error {
         "no gateway gave an answer that could be verified; check the connection and try again ({0})"
     )]
     Unanswered(Hint),
+    #[error(
+        "another copy of this key is paying at the same moment, and this deposit was not signed. Make sure that it \
+         is not making the same one, and try again"
+    )]
+    Overtaken,
     #[error("the network showed no receipt: it may not exist yet, or may no longer be kept ({0})")]
     NoReceipt(Hint),
     #[error("no indexer gave an answer that could be verified; try again, or name another ({0})")]
@@ -316,7 +321,7 @@ impl Error {
             Self::Link(_) => "bad_link",
             Self::ReceiptExpired => "receipt_expired",
             Self::Beaten(_) => "beaten",
-            Self::Unanswered(_) | Self::NoHistory(_) => "unanswered",
+            Self::Unanswered(_) | Self::NoHistory(_) | Self::Overtaken => "unanswered",
             Self::UnknownTransfers(_)
             | Self::MayBeHeld(_)
             | Self::PaidApart(_)

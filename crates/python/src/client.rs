@@ -137,7 +137,7 @@ impl Client {
         Ok(receipt.map_err(failed)?.into())
     }
 
-    #[pyo3(signature = (account, cursor=None, *, opening=None, held=Vec::new()))]
+    #[pyo3(signature = (account, cursor=None, *, opening=None, held=Vec::new(), trust_opening=false))]
     fn payments(
         &self,
         py: Python<'_>,
@@ -145,6 +145,7 @@ impl Client {
         cursor: Option<String>,
         opening: Option<u64>,
         held: Vec<Py<Receipt>>,
+        trust_opening: bool,
     ) -> PyResult<Feed> {
         let accounts = match account {
             Accounts::One(account) => vec![parse("account", &account)?],
@@ -159,6 +160,9 @@ impl Client {
         let mut payments = payments.map_err(failed)?;
         if let Some(opening) = opening {
             payments = payments.holding(opening, held.iter().map(|it| it.get().0.transfer()));
+        }
+        if trust_opening {
+            payments = payments.trusting_opening();
         }
         Ok(Feed(Mutex::new(payments)))
     }

@@ -10,6 +10,7 @@ import { hex, join, list, optional, u64, type Hex } from "./bytes.ts";
 import { hash } from "./crypto.ts";
 import { demand } from "./errors.ts";
 import type { Gateways } from "./gateways.ts";
+import type { Indexer } from "./history.ts";
 import type { Network } from "./network.ts";
 import { newQuery, verifyWitnessed, type ReadProof, type Witnessed } from "./read.ts";
 import { newManyQuery, verifyManyRead, type ManyProof } from "./read-many.ts";
@@ -31,8 +32,10 @@ const MAX_SLOTS = 1024;
 
 /** All that a subscriber has been paid so far. */
 export interface Holding {
-  /** What the genesis gave the accounts. Too great a figure could hide a payment. */
+  /** What the genesis gave the accounts. Above zero, it disproves a gap only once the client's indexers have proved it. */
   opening: bigint;
+  /** Set this if you took `opening` from the genesis state. **One that is too large hides gaps,** so never take it from a read. */
+  trustOpening?: boolean;
   transfers: Iterable<Transfer>;
 }
 
@@ -86,6 +89,9 @@ export class Gaps {
   readonly #gateways: Gateways;
   readonly #accounts: ReadonlySet<Address>;
   readonly #opening: bigint;
+  readonly #indexers: readonly Indexer[];
+  /** What indexers have proved of that, for each account. It is undefined if the subscriber's word is enough. */
+  readonly #opened?: Map<Address, bigint>;
   /** If the subscriber has not said what it holds, that is taken as nothing. That can disprove a loss, and cannot prove one. */
   readonly #isStated: boolean;
   /** A check's first read has proved that the accounts were credited at least this much. */
@@ -107,12 +113,15 @@ export class Gaps {
     gateways: Gateways,
     accounts: ReadonlySet<Address>,
     holding?: Partial<Holding>,
+    indexers: readonly Indexer[] = [],
   ) {
     this.#network = network;
     this.#gateways = gateways;
     this.#accounts = accounts;
     this.#isStated = holding?.opening !== undefined;
     this.#opening = holding?.opening ?? 0n;
+    this.#indexers = indexers;
+    if (!holding?.trustOpening) this.#opened = new Map();
     this.#held = holding && new Map();
     this.add(holding?.transfers ?? []);
   }
@@ -129,8 +138,9 @@ export class Gaps {
 
   /** Whether the subscriber soon holds every payment that was certified before this call. `onRead` is told what the first read proves. */
   lacksNothing(signal: AbortSignal, onRead: OnRead = () => {}): Promise<boolean> {
-    const prove = (inner: AbortSignal) =>
-      this.#accounts.size > 1 ? this.#proveMany(inner, onRead) : this.#prove(inner, onRead);
+    const prove = async (inner: AbortSignal) =>
+      (await (this.#accounts.size > 1 ? this.#proveMany(inner, onRead) : this.#prove(inner, onRead))) &&
+      this.#proveOpening(inner);
     return within(PATIENCE_MS, signal, prove).catch(() => false);
   }
 
@@ -181,6 +191,24 @@ export class Gaps {
       if (++this.#quietPolls >= QUIET_POLLS) return this.#missing();
     }
     return 0n;
+  }
+
+  /** Whether indexers prove that the genesis gave the accounts as much as the subscriber says. Any excess could hide a payment. */
+  async #proveOpening(signal: AbortSignal): Promise<boolean> {
+    const opened = this.#opened;
+    if (!opened) return true;
+    let proved = 0n;
+    for (const account of this.#accounts) {
+      if (proved >= this.#opening) break;
+      const ask = async (indexer: Indexer) => {
+        const opening = await indexer.opening(account, signal);
+        demand(opening > 0n, "another indexer may prove more");
+        opened.set(account, opening);
+      };
+      if (!opened.has(account)) await Promise.any(this.#indexers.map(ask)).catch(() => signal.throwIfAborted());
+      proved += opened.get(account) ?? 0n;
+    }
+    return proved >= this.#opening;
   }
 
   /** What the subscriber lacks so far. */

@@ -6,7 +6,7 @@
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Address } from "./address.ts";
 import { decimal, type Hex } from "./bytes.ts";
-import type { Transfer } from "./transfer.ts";
+import { NO_REFERENCE, referenceOf, type Transfer } from "./transfer.ts";
 
 const LANE_SIZE = 2 ** 40;
 export const HIGHEST_LANE = 8191;
@@ -41,11 +41,12 @@ export function baseOf({ sequence, reference }: Transfer): bigint | undefined {
 }
 
 /** What a wallet's own upkeep is for. These go from an account to itself, and pay nobody. */
-export function upkeepOf(transfer: Transfer): "opening" | "refund" | "call-off" | undefined {
+export function upkeepOf(transfer: Transfer): "opening" | "refund" | "call-off" | "marker" | undefined {
   const { sender, recipient, amount, reference } = transfer;
   if (sender !== recipient) return undefined;
   if (baseOf(transfer) !== undefined) return amount === "1" ? "opening" : undefined;
   if (reference === REFUND) return "refund";
+  if (amount === "1" && reference !== NO_REFERENCE && referenceOf(transfer) === NO_REFERENCE) return "marker";
   return reference === CALL_OFF ? "call-off" : undefined;
 }
 

@@ -6,6 +6,7 @@ import type { Socket } from "node:net";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { Client, signTransfer, type SignedTransfer } from "../src/index.ts";
+import { sleep } from "../src/time.ts";
 import { certify } from "./support/fake.ts";
 import { serve } from "./support/harness.ts";
 import { order } from "./support/orders.ts";
@@ -32,6 +33,8 @@ async function afterChangeOfNetwork(t: TestContext, backlog: boolean) {
   });
   const client = new Client(network, [url], { timeoutMs: 3_600_000 });
   await Promise.all(Array.from({ length: KEPT }, (_, sequence) => client.submit(signed(sequence))));
+  // A connection is free only some turns of the event loop after its answer.
+  for (let turn = 0; turn < 10; turn++) await sleep(5);
   return { client, news, heard };
 }
 

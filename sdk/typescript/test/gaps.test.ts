@@ -22,13 +22,15 @@ interface Scene {
   /** When a third payment of the same size settles: just before the read is answered, or just after. */
   third?: "before" | "after";
   isUndecided?: boolean;
+  /** The opening balance that the indexer proves. The hidden payment then stands for it. */
+  proves?: bigint;
   options?: (ledger: Ledger) => FeedOptions;
 }
 
 /** Carol is paid twice, and the feed claims a gap before the second. Says whether she is told of one. */
 async function isToldOfGap(
   t: TestContext,
-  { hidden, third, isUndecided = false, options }: Scene,
+  { hidden, third, isUndecided = false, proves = 0n, options }: Scene,
 ): Promise<boolean> {
   const ledger = new Ledger();
   const pay = (sequence: number) =>
@@ -50,7 +52,9 @@ async function isToldOfGap(
       : event,
   );
 
-  const feed = new Client(network, [url]).subscribe(carol.address, options?.(ledger) ?? { cursor: "oldest" });
+  const client = new Client(network, [url], { indexers: [url] });
+  t.mock.method(client.indexers[0]!, "opening", async () => proves);
+  const feed = client.subscribe(carol.address, options?.(ledger) ?? { cursor: "oldest" });
   // The cursor passes the gap only with the verdict on it.
   for await (const { cursor, gap } of feed) if (Number(cursor) >= 2 || gap) return gap;
   assert.fail("the feed ended");
@@ -70,6 +74,18 @@ describe("a gateway's gap", { concurrency: true }, () => {
     "is reported if what is held is overstated (U17)": [
       { hidden: 1, options: () => ({ cursor: "oldest", holding: { opening: 11n, transfers: [] } }) },
       true,
+    ],
+    "is reported if the opening balance is just what was missed (U17)": [
+      { hidden: 1, options: () => ({ cursor: "oldest", holding: { opening: 5n, transfers: [] } }) },
+      true,
+    ],
+    "is dropped if an indexer proves the opening balance": [
+      { hidden: 1, proves: 5n, options: () => ({ cursor: "oldest", holding: { opening: 5n, transfers: [] } }) },
+      false,
+    ],
+    "is dropped on the subscriber's word for the opening balance": [
+      { hidden: 1, options: () => ({ cursor: "oldest", holding: { opening: 5n, trustOpening: true, transfers: [] } }) },
+      false,
     ],
     "is reported if a payment was missed": [{ hidden: 1 }, true],
     "is reported though a later payment has the missed one's size": [{ hidden: 1, third: "after" }, true],

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import { test, type TestContext } from "node:test";
-import { Client, NO_REFERENCE, referenceOf, Wallet, type Payment } from "../src/index.ts";
+import { Client, NO_REFERENCE, referenceOf, upkeepOf, Wallet, type Payment } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
 import { gateway, Ledger } from "./support/fake.ts";
 import { scratch } from "./support/harness.ts";
@@ -39,7 +39,7 @@ test("an order is one payment, so both are", async (t) => {
   assert.deepEqual([outcomes, transfers.length], [["paid", "paid"], 1]);
 });
 
-test("expected to fail: only one has paid a reference that is paid again on purpose (Z3404)", async (t) => {
-  const { outcomes } = await race(t, { ...order(300), again: true });
-  assert.deepEqual(outcomes, ["paid", "paid"]);
+test("only one has paid a reference that is paid again on purpose (Z3404)", async (t) => {
+  const { outcomes, transfers } = await race(t, { ...order(300), again: true });
+  assert.deepEqual([outcomes, transfers.map(upkeepOf)], [["beaten", "paid"], ["marker", undefined]]);
 });

@@ -34,6 +34,8 @@ const MAX_HELD: usize = 1 << 16;
 struct Held {
     /// If the subscriber has not said, it is taken as nothing. That can disprove a loss, and cannot prove one.
     opening: Option<u128>,
+    /// How much of that is proved, or vouched for, and how many of the accounts have been asked about.
+    opened: (u128, usize),
     /// Each once, oldest first.
     payments: Vec<(Slot, u64)>,
     slots: HashSet<Slot>,
@@ -78,12 +80,33 @@ impl Prover {
     /// The same. `on_read` is told what the first read proves the accounts to have been credited.
     async fn prove(&self, on_read: impl FnOnce(u128)) -> bool {
         let proof = async {
-            match self.accounts[..] {
+            let adds_up = match self.accounts[..] {
                 [account] => prove(&self.client, account, &self.held, on_read).await,
                 _ => prove_many(&self.client, &self.accounts, &self.held, on_read).await,
-            }
+            };
+            adds_up && self.prove_opening().await.is_some()
         };
         timeout(PATIENCE, proof).await == Ok(true)
+    }
+
+    /// Has indexers prove that the genesis gave the accounts as much as the subscriber says. Any excess could hide a payment.
+    async fn prove_opening(&self) -> Option<()> {
+        loop {
+            let (opening, (proved, asked)) = {
+                let held = lock(&self.held);
+                (held.opening, held.opened)
+            };
+            if proved >= opening.unwrap_or(0) {
+                return Some(());
+            }
+            let Some(&account) = self.accounts.get(asked) else {
+                // An indexer may have said zero falsely.
+                lock(&self.held).opened = (0, 0);
+                return None;
+            };
+            let more = self.client.history()?.opening(account).await.ok()?;
+            lock(&self.held).opened = (proved + u128::from(more), asked + 1);
+        }
     }
 }
 
@@ -119,6 +142,13 @@ impl Gaps {
         Self {
             held: Some(Arc::new(Mutex::new(held))),
             ..Self::default()
+        }
+    }
+
+    /// Takes the subscriber's word for its opening balance.
+    pub fn trust_opening(&mut self) {
+        if let Some(mut held) = self.held.as_deref().map(lock) {
+            held.opened.0 = held.opening.unwrap_or(0);
         }
     }
 

@@ -40,7 +40,10 @@ impl Wallet {
         let wallet = self.timed(1);
         let payments = slice::from_ref(&payment);
         let vet = || wallet.vet(payments, self.opened_at);
-        let (signed, new) = wallet.vet_and_sign(payments, vet).await?;
+        let (signed, new) = match self.is_deposit {
+            true => Box::pin(wallet.sign_deposit(&payment)).await?,
+            false => wallet.vet_and_sign(payments, vet).await?,
+        };
         let sequence = signed[0].transfer.sequence;
         if new == 0 && self.fate(sequence).await? == Some(Fate::Pending) {
             wallet.check_lane().await?;

@@ -41,13 +41,24 @@ impl Wallet {
         payments: &[Payment],
         vet: impl Fn() -> F,
     ) -> Result<(Vec<SignedTransfer>, usize), Error> {
+        let _shared = self.signing.read().await;
+        self.vet_and_sign_now(payments, vet).await
+    }
+
+    /// The same, for a caller that has its turn.
+    pub(super) async fn vet_and_sign_now<F: Future<Output = Result<Option<Synced>, Error>>>(
+        &self,
+        payments: &[Payment],
+        vet: impl Fn() -> F,
+    ) -> Result<(Vec<SignedTransfer>, usize), Error> {
         loop {
             let dead = self.transact(|books| Ok(books.dead()?)).await?;
             let synced = vet().await?;
             // An indexer's page may have brought in a transfer that the read did not count.
-            let has_read = synced.is_some();
+            let (has_read, only_slot) = (synced.is_some(), synced.and_then(|it| it.only_slot));
             let is_stale = move |books: &Transaction<'_>| {
                 let is_overtaken = match books.tally()?.filter(|_| has_read) {
+                    Some(tally) if only_slot.is_some_and(|slot| slot != tally.next) => true,
                     Some(tally) => books.by_sequence(tally.next)?.is_some(),
                     None => false,
                 };
@@ -85,7 +96,7 @@ impl Wallet {
     ///
     /// `synced` is the read after which the caller found them unpaid. Any time may have passed since, so nothing is
     /// signed if another task or process has meanwhile moved the outbox past a transfer from elsewhere.
-    async fn sign_unless(
+    pub(super) async fn sign_unless(
         &self,
         count: usize,
         payments: &[Payment],
@@ -146,8 +157,8 @@ impl Wallet {
             let mut sign = |payment: &Payment| {
                 let key = key.as_ref().ok_or(Error::Locked)?;
                 let mut transfer = payment.transfer(asker.sender, tally.next);
-                // Copies that buy the same depth at once must sign the same bytes, and no key has a stake's address.
-                if payment.key.is_none()
+                // Copies that pay one list, or buy the same depth, must sign the same bytes. No key has a stake's address.
+                if (payment.key.is_none() || !is_in_order)
                     && names_nothing(payment.reference)
                     && payment.recipient.is_point()
                 {
@@ -241,7 +252,7 @@ impl Wallet {
         let reserve = network.parameters().reserve;
         let small: BTreeSet<_> = new
             .iter()
-            .filter(|new| new.amount < reserve)
+            .filter(|new| new.amount < reserve && new.recipient != self.address())
             .map(|new| new.recipient)
             .collect();
         let read = |recipient| async move { (recipient, self.client.read(recipient).await) };

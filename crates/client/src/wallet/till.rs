@@ -89,6 +89,8 @@ impl Wallet {
 
     /// This wallet, for paying `link`: [at a till](Self::at_till), if that expires or is for one order. A shop that signed
     /// it is then [asked](Self::ask_shop) before the payment is signed, and whenever it is to be sent.
+    ///
+    /// If it is a deposit link, [`Self::pay`] first pays one unit to the wallet itself, so that no other copy signs the same deposit.
     pub fn for_link(&self, link: &PaymentLink) -> Self {
         let mut wallet = self.clone();
         wallet.is_deposit = link.reference.is_some() && link.amount.is_none();

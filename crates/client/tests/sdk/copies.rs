@@ -1,10 +1,11 @@
 //! Two copies of a key, or two processes in one folder, of which one is paused at every point in turn.
 
 use crate::{
-    fake::{Manner::*, RESERVE},
+    fake::{FUNDS, Manner::*, RESERVE},
     wallet::{Scene, payment, run_for},
 };
-use lantern_client::{Error, Fate, Payment, Wallet};
+use futures_util::future::try_join_all;
+use lantern_client::{Error, Fate, Payment, PaymentLink, Wallet};
 use lantern_protocol::{MAX_RUN, Transfer};
 use std::collections::BTreeMap;
 
@@ -540,21 +541,80 @@ async fn wherever_a_restored_wallet_dies_transfers_that_are_shown_once_do_not_we
 /// Bug Z3404. Each copy signs before either sends.
 #[tokio::test]
 async fn two_copies_do_not_take_one_receipt_for_two_payments() {
-    let scene = Scene::new();
-    let (one, (other, _folder)) = (scene.open(&[Honest]).await, scene.restore().await);
-    let plain = Payment {
-        key: None,
-        ..payment(300, "")
+    for keys in [[None, None], [Some("tea"), Some("cake")]] {
+        let scene = Scene::new();
+        let (one, (other, _folder)) = (scene.open(&[Honest]).await, scene.restore().await);
+        for (wallet, key) in [&one, &other].into_iter().zip(keys) {
+            let plain = Payment {
+                key: key.map(Into::into),
+                ..payment(300, "")
+            };
+            wallet.sign(&[plain]).await.unwrap();
+        }
+        let mut fates = Vec::new();
+        for wallet in [&one, &other] {
+            wallet.finish().await.unwrap();
+            fates.push(wallet.sent(1).await.unwrap()[0].fate);
+        }
+        assert_eq!(fates, [Fate::Confirmed, Fate::Beaten]);
+    }
+}
+
+/// A wallet for a deposit link, and a deposit of `amount`.
+fn deposit(wallet: &Wallet, amount: u64) -> (Wallet, Payment) {
+    let Payment {
+        recipient,
+        reference,
+        ..
+    } = order();
+    let link = PaymentLink {
+        recipient,
+        reference: Some(reference),
+        ..PaymentLink::default()
     };
-    for wallet in [&one, &other] {
-        wallet.sign(std::slice::from_ref(&plain)).await.unwrap();
+    let deposit = Payment {
+        amount,
+        key: None,
+        ..order()
+    };
+    (wallet.for_link(&link), deposit)
+}
+
+/// Bug Z3404.
+#[tokio::test]
+async fn wherever_a_deposit_is_paused_each_copy_that_is_told_paid_has_a_transfer_of_its_own() {
+    for waits in 0.. {
+        let scene = Scene::new();
+        let (wallet, asked) = deposit(&scene.open(&[Honest]).await, 300);
+        let mut paused = Box::pin(wallet.pay(asked.clone()));
+        if let Some(outcome) = run_for(paused.as_mut(), waits).await {
+            outcome.unwrap();
+            break;
+        }
+        let (copy, _folder) = scene.restore().await;
+        let outcomes = [deposit(&copy, 300).0.pay(asked).await, paused.await];
+        assert_eq!(
+            outcomes.iter().flatten().count(),
+            times_paid(&scene, 300),
+            "after a pause at wait {waits}: {outcomes:?}"
+        );
     }
-    let mut fates = Vec::new();
-    for wallet in [&one, &other] {
-        wallet.finish().await.unwrap();
-        fates.push(wallet.sent(1).await.unwrap()[0].fate);
-    }
-    assert_eq!(fates, [Fate::Confirmed, Fate::Beaten]);
+}
+
+#[tokio::test]
+async fn deposits_beside_other_payments_take_one_marker_each_and_can_spend_everything() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let (depositor, asked) = deposit(&wallet, 100);
+    let deposits = try_join_all((0..3).map(|_| depositor.pay(asked.clone())));
+    let others = try_join_all(["a", "b", "c"].map(|key| wallet.pay(payment(20, key))));
+    tokio::try_join!(deposits, others).unwrap();
+
+    let rest = FUNDS - 360 - RESERVE;
+    let refused = depositor.pay(deposit(&wallet, rest + 1).1).await;
+    assert!(matches!(refused, Err(Error::InsufficientFunds { .. })));
+    depositor.pay(deposit(&wallet, rest).1).await.unwrap();
+    assert_eq!([1, 100].map(|it| times_paid(&scene, it)), [4, 3]);
 }
 
 /// Bug Z3003.

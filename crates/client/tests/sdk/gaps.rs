@@ -1,12 +1,12 @@
 //! What a subscriber proves of its feed. A payment that is on its way is not called missing (Z800).
 
-use crate::fake::{Fake, key};
-use axum::{Json, Router, body::Body, extract::Request, middleware::map_request, routing::post};
+use crate::fake::{Fake, genesis, key};
+use axum::{Json, Router, body::Body, extract::Request, middleware::map_request, routing::{get, post}};
 use futures_util::{StreamExt as _, future::join_all, stream};
 use lantern_client::{Client, Payments, gateway_rank};
 use lantern_protocol::{api::PaymentEvent, *};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     future::{Ready, ready},
     time::Duration,
@@ -45,7 +45,14 @@ fn feed_router<F: Future<Output = Counters> + Send>(
     first: u64,
     read: impl Fn(watch::Sender<u64>) -> F + Clone + Send + Sync + 'static,
 ) -> Router {
-    let fake = Fake::new();
+    feed_router_of(Fake::new(), first, read)
+}
+
+fn feed_router_of<F: Future<Output = Counters> + Send>(
+    fake: Fake,
+    first: u64,
+    read: impl Fn(watch::Sender<u64>) -> F + Clone + Send + Sync + 'static,
+) -> Router {
     let (network, accounts) = (fake.network.clone(), [8, 9].map(|it| key(it).address()));
     let (shown, changes) = watch::channel(0);
 
@@ -243,6 +250,60 @@ async fn a_sum_that_is_too_large_disproves_no_gap() {
             break;
         }
     }
+}
+
+/// Bug U17. The figure was copied from a read, which counted the very payment that is missing.
+#[tokio::test]
+async fn an_opening_balance_disproves_a_gap_only_once_the_genesis_bears_it_out() {
+    let is_told = async |given: u64, has_indexer: bool, trusts: bool| {
+        let mut blobs = BTreeMap::new();
+        let mut keep = |name: Digest, blob: &[u8]| _ = blobs.insert(name, blob.to_vec());
+        let mut state = ChunkWriter::new(1);
+        let address = key(8).address();
+        let account = Account {
+            address,
+            next: 0,
+            balance: given,
+            debited: 0,
+        };
+        state.push(&account, &mut keep);
+        let state = state.finish(&mut keep);
+        let manifest: Manifest = decode(&blobs[&state.manifest]).unwrap();
+        let opening = history::Opening {
+            balance: given,
+            chunk: hex::encode(&blobs[&manifest[0]]),
+            manifest,
+        };
+        let indexer = Router::new()
+            .route(&format!("/v1/accounts/{address}/opening"), get(Json(opening)))
+            .fallback(Json(history::Opening::default()));
+        let indexers = Vec::from_iter(has_indexer.then_some(serve(indexer).await));
+
+        let mut fake = Fake::new();
+        fake.network = Network::new(Genesis { state, ..genesis() }).unwrap();
+        let gateway = serve(feed_router_of(fake.clone(), 0, credited(7))).await;
+        let client = Client::new(fake.network, &[gateway]).unwrap();
+        let client = client.with_indexers(&indexers).unwrap();
+        let payments = client.payments_to_many(&[8, 9].map(|it| key(it).address()), None);
+        let mut payments = payments.unwrap().holding(7, []);
+        if trusts {
+            payments = payments.trusting_opening();
+        }
+        // The cursor passes the gap only with the verdict on it.
+        loop {
+            let paid = payments.try_next().await.unwrap();
+            if paid.gap || paid.cursor != "oldest" {
+                return paid.gap;
+            }
+        }
+    };
+    let told = tokio::join!(
+        is_told(4, true, false),
+        is_told(4, false, false),
+        is_told(7, true, false),
+        is_told(7, false, true),
+    );
+    assert_eq!(told, (true, true, false, false));
 }
 
 #[tokio::test]

@@ -85,6 +85,7 @@ class Client:
         *,
         opening: int | None = None,
         held: Sequence[Receipt] = ...,
+        trust_opening: bool = False,
     ) -> Feed:
         """Verified payments to `account`, or to up to 1,024, from `cursor`, or else from the oldest that is kept.
 

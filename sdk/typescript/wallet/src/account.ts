@@ -307,9 +307,10 @@ export class Account {
     // Another tab may have stored a receipt between those two.
     const isProved = ({ transfer }: Activity) => proved.some((it) => isSame(it.transfer, transfer));
     const place = (it: Activity) => (it.state === "pending" ? Number.MAX_SAFE_INTEGER : (issued(it) ?? 0));
-    this.activity = [...unproved.filter((it) => !isProved(it)), ...proved].sort(
-      (a, b) => place(b) - place(a),
-    );
+    this.activity = [...unproved.filter((it) => !isProved(it)), ...proved]
+      // A marker pays nobody, and needs nothing of its payer.
+      .filter(({ transfer }) => upkeepOf(transfer) !== "marker")
+      .sort((a, b) => place(b) - place(a));
     this.holds = await this.wallet.holds();
     for (const it of this.activity) {
       if (it.state !== "pending") continue;
