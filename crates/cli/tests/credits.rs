@@ -126,7 +126,10 @@ async fn a_subscriber_is_told_of_a_gateways_gap_only_if_it_lacks_a_payment() {
     let net = Net::start("");
     let client = Client::new(net.network().clone(), &[hostile(&net).await]).unwrap();
     let bob = net.address("bob");
-    let mut payments = client.payments(bob, None).holding(100_000, []).trusting_opening();
+    let mut payments = client
+        .payments(bob, None)
+        .holding(100_000, [])
+        .trusting_opening();
     let _payer = keep_paying(&net, bob);
 
     pay_bob(&net, 0, BESIDE_A_GAP, Reference::default()).await;
@@ -187,7 +190,8 @@ async fn a_feed_of_many_accounts_settles_a_gap_from_its_own_sums() {
     let mut payments = client
         .payments_to_many(&accounts, None)
         .unwrap()
-        .holding(100_000, []).trusting_opening();
+        .holding(100_000, [])
+        .trusting_opening();
 
     pay_bob(&net, 0, BESIDE_A_GAP, Reference::default()).await;
     assert_eq!(

@@ -12,7 +12,9 @@ pub enum AmountError {
     TooPrecise(u8),
     #[error("this amount is more than any network can hold")]
     TooLarge,
-    #[error("{0}.{1} could be thousands or decimals; write {0}{1}, or leave out the zeros at the end")]
+    #[error(
+        "{0}.{1} could be thousands or decimals; write {0}{1}, or leave out the zeros at the end"
+    )]
     MayBeThousands(String, String),
 }
 
@@ -96,7 +98,13 @@ mod tests {
             let refusal = parse_typed_amount(text, decimals).unwrap_err();
             assert!(matches!(refusal, AmountError::MayBeThousands(..)), "{text}");
         }
-        for (text, decimals) in [("1.00", 2), ("0.500", 2), ("1000.000", 2), ("1.000", 3), ("1.005", 6)] {
+        for (text, decimals) in [
+            ("1.00", 2),
+            ("0.500", 2),
+            ("1000.000", 2),
+            ("1.000", 3),
+            ("1.005", 6),
+        ] {
             assert!(parse_typed_amount(text, decimals).is_ok(), "{text}");
         }
     }

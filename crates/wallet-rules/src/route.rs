@@ -24,6 +24,9 @@ const REST: Backoff<Duration> = Backoff {
 /// The longest that a gateway is left alone after a refusal, since it could name any delay.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
+/// When a late transfer looks for a [spare](Route::spare), in sixths of the wait for a copy: after 0.8 s, and 2.5 s.
+const SPARES_AT: [u32; 2] = [1, 3];
+
 /// A sender's gateways, as they are now. Each is named by an index.
 pub trait Choices {
     /// All of them, best first.
@@ -62,6 +65,8 @@ pub struct Route {
     copy_after: Duration,
     copies: u32,
     copy_at: Duration,
+    /// When it began or last made progress, and the spares that it has named since.
+    spares: (Duration, Vec<usize>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +93,7 @@ impl Route {
             copy_after,
             copies: 0,
             copy_at: now + copy_after,
+            spares: (now, Vec::new()),
         }
     }
 
@@ -134,6 +140,36 @@ impl Route {
         (self.turns.iter().filter_map(Turn::rests_until)).fold(self.copy_at, Duration::min)
     }
 
+    /// When the transfer is next late enough for a [spare](Self::spare).
+    pub fn spare_at(&self) -> Option<Duration> {
+        let (since, named) = &self.spares;
+        Some(*since + self.copy_after / 6 * *SPARES_AT.get(named.len())?)
+    }
+
+    /// A gateway whose pulse is to be taken now, since the transfer is late: its gateway may seem well and sit on it. Call
+    /// [`Self::copy_to`] only if the answer is that it has no backlog. An old answer would bring a storm as a backlog begins.
+    pub fn spare(&mut self, now: Duration, choices: &impl Choices) -> Option<usize> {
+        self.spare_at().filter(|&at| at <= now)?;
+        let is_new = |it: &usize| !self.has_tried(*it) && !self.spares.1.contains(it);
+        let spare = choices.order().into_iter().find(is_new);
+        self.spares.1.push(spare.unwrap_or(usize::MAX));
+        spare.filter(|_| self.turns.len() <= self.spares.1.len())
+    }
+
+    /// Sends an early copy to a spare.
+    pub fn copy_to(&mut self, gateway: usize) {
+        if !self.has_tried(gateway) {
+            self.turns.push(Turn {
+                is_early: true,
+                ..Turn::new(gateway)
+            });
+        }
+    }
+
+    fn has_tried(&self, gateway: usize) -> bool {
+        (self.turns.iter().chain(&self.left)).any(|turn| turn.gateway == gateway)
+    }
+
     /// The request to `gateway` has brought no receipt. Returns whether the sender stays there.
     pub fn missed(
         &mut self,
@@ -174,6 +210,7 @@ impl Route {
 
     /// Some of the transfers have got receipts, so the wait for a copy begins again.
     pub fn progressed(&mut self, now: Duration) {
+        self.spares = (now, Vec::new());
         (self.copies, self.copy_at) = (0, now + self.copy_after);
     }
 
@@ -202,8 +239,7 @@ impl Route {
         is_early: bool,
         is_fit: impl Fn(usize) -> bool,
     ) -> bool {
-        let is_tried = |it| (self.turns.iter().chain(&self.left)).any(|turn| turn.gateway == it);
-        let untried = (choices.order().into_iter()).find(|&it| !is_tried(it) && is_fit(it));
+        let untried = (choices.order().into_iter()).find(|&it| !self.has_tried(it) && is_fit(it));
         let turn = untried.map(Turn::new).or_else(|| {
             let may_return = |it: &Turn| it.state != State::RefusedForGood && is_fit(it.gateway);
             Some(self.left.remove(self.left.iter().position(may_return)?))

@@ -93,6 +93,21 @@ fn a_new_wallet_waits_only_until_its_first_choice_is_known_to_be_far() {
     assert_eq!(surveyed(45, &[440, 5]).first(&[0, 1]), Some(1));
 }
 
+/// Bug U43.
+#[test]
+fn a_first_gateway_that_sits_on_a_transfer_costs_under_a_second_and_two_cost_under_three() {
+    let (mut route, well) = (waiting(), [Ready; 3]);
+    let spare = |route: &mut Route, at| route.spare(ms(at), &Three(well));
+    for (at, next) in [(834, 1), (2_500, 2)] {
+        assert_eq!(spare(&mut route, at - 2), None);
+        assert_eq!(spare(&mut route, at), Some(next));
+        assert_eq!(moves(&mut route, at, well), []);
+        route.copy_to(next);
+        assert_eq!(moves(&mut route, at, well), [Ask(next)]);
+    }
+    assert_eq!(route.spare_at(), None);
+}
+
 #[test]
 fn a_hung_gateway_is_passed_over_by_the_time_of_its_connection_until_it_answers() {
     let mut outlook = surveyed(107, &[u64::MAX, 440]);

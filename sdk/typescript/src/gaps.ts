@@ -205,7 +205,8 @@ export class Gaps {
         demand(opening > 0n, "another indexer may prove more");
         opened.set(account, opening);
       };
-      if (!opened.has(account)) await Promise.any(this.#indexers.map(ask)).catch(() => signal.throwIfAborted());
+      if (!opened.has(account))
+        await Promise.any(this.#indexers.map(ask)).catch(() => signal.throwIfAborted());
       proved += opened.get(account) ?? 0n;
     }
     return proved >= this.#opening;

@@ -59,7 +59,12 @@ export function problemsIn(error: unknown): Problem[] {
   return cause instanceof AggregateError ? cause.errors.filter((it) => it instanceof Problem) : [];
 }
 
-function send(url: string, headers: Record<string, string>, signal: AbortSignal, body?: unknown): Promise<Response> {
+function send(
+  url: string,
+  headers: Record<string, string>,
+  signal: AbortSignal,
+  body?: unknown,
+): Promise<Response> {
   const post = {
     method: "POST",
     headers: { ...headers, "content-type": "application/json" },

@@ -60,6 +60,12 @@ export class Pulses {
     return this.condition(url) === "ailing";
   }
 
+  /** Whether the gateway says now that it has no backlog. */
+  async hasNoBacklog(url: string, signal: AbortSignal): Promise<boolean> {
+    const answer = await this.#ask?.(url, signal).catch(() => undefined);
+    return answer?.condition === "ready" && answer.isPulse;
+  }
+
   /** The near gateways, then the far ones, then those that ail. Each group keeps its order in `ranked`. */
   order(ranked: readonly string[]): string[] {
     const [reachMs, now] = [this.#reachMs(), performance.now()];

@@ -26,7 +26,11 @@ export class Silence {
   }
 
   /** What `read` makes of the first response to `send`, which must be safe to repeat. */
-  async outlast<T>(send: Send<Response>, read: (response: Response) => Promise<T>, outer: AbortSignal): Promise<T> {
+  async outlast<T>(
+    send: Send<Response>,
+    read: (response: Response) => Promise<T>,
+    outer: AbortSignal,
+  ): Promise<T> {
     const [first, copies] = [new AbortController(), new AbortController()];
     const end = () => {
       first.abort();

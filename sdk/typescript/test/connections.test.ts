@@ -24,7 +24,8 @@ async function afterChangeOfNetwork(t: TestContext, backlog: boolean) {
   const url = await serve(t, async (request, response) => {
     if (dead.has(request.socket)) return heard.lost++;
     response.setHeader("keep-alive", "timeout=600");
-    if (request.url === "/v1/pulse") return response.end(JSON.stringify({ backlog }), () => news.emit("pulse"));
+    if (request.url === "/v1/pulse")
+      return response.end(JSON.stringify({ backlog }), () => news.emit("pulse"));
     const { transfer } = (await json(request)) as SignedTransfer;
     if (transfer.sequence >= KEPT) heard.answered++;
     else if (dead.add(request.socket).size < KEPT) await once(news, "together");

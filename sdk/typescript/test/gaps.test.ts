@@ -80,11 +80,18 @@ describe("a gateway's gap", { concurrency: true }, () => {
       true,
     ],
     "is dropped if an indexer proves the opening balance": [
-      { hidden: 1, proves: 5n, options: () => ({ cursor: "oldest", holding: { opening: 5n, transfers: [] } }) },
+      {
+        hidden: 1,
+        proves: 5n,
+        options: () => ({ cursor: "oldest", holding: { opening: 5n, transfers: [] } }),
+      },
       false,
     ],
     "is dropped on the subscriber's word for the opening balance": [
-      { hidden: 1, options: () => ({ cursor: "oldest", holding: { opening: 5n, trustOpening: true, transfers: [] } }) },
+      {
+        hidden: 1,
+        options: () => ({ cursor: "oldest", holding: { opening: 5n, trustOpening: true, transfers: [] } }),
+      },
       false,
     ],
     "is reported if a payment was missed": [{ hidden: 1 }, true],

@@ -25,7 +25,8 @@ async function requests(t: TestContext, pulse: (place: number, now: number) => [
   });
   const events: string[] = [];
   const hold = async (url: string, signal: AbortSignal) => {
-    events.push(`ask ${urls.indexOf(url)}`);
+    // Only a spare is asked this late.
+    events.push(`ask ${urls.indexOf(url)}${now > 833 ? ` at ${(now / 1000).toFixed(1)} s` : ""}`);
     await sleep(60_000, signal);
     events.push(`withdraw ${urls.indexOf(url)}`);
     signal.throwIfAborted();
@@ -38,13 +39,21 @@ async function requests(t: TestContext, pulse: (place: number, now: number) => [
 }
 
 test("a transfer goes to the first of the near gateways, not to the nearest", async (t) => {
-  assert.equal(await requests(t, (place) => ["ready", [220, 30, 5][place]!]), "ask 1");
+  assert.equal(
+    await requests(t, (place) => ["ready", [220, 30, 5][place]!]),
+    "ask 1, ask 2 at 0.8 s, ask 0 at 2.7 s",
+  );
 });
 
 test("a gateway that hangs or loses its quorum is soon joined by one other", async (t) => {
   const fails = (place: number, now: number) => place === 0 && now > 100;
   assert.equal(await requests(t, (...it) => ["ready", fails(...it) ? 9000 : 10]), "ask 0, ask 1");
   assert.equal(await requests(t, (...it) => [fails(...it) ? "ailing" : "ready", 10]), "ask 0, ask 1");
+});
+
+test("a gateway that seems well and sits on a transfer costs under a second, unless the others are busy (U43)", async (t) => {
+  assert.equal(await requests(t, () => ["ready", 10]), "ask 0, ask 1 at 0.8 s, ask 2 at 2.5 s");
+  assert.equal(await requests(t, (place, now) => [place > 0 && now > 700 ? "busy" : "ready", 10]), "ask 0");
 });
 
 test("no early copy joins a backlog, and none stays in an outage", async (t) => {

@@ -47,5 +47,6 @@ test("tabs of one browser", async (t) => {
 });
 
 test("no store is made in a folder that a shell would have expanded (Z4243)", () => {
-  for (const root of ["~/outbox", "$HOME/outbox"]) assert.throws(() => fileStore(root), /write the whole path/);
+  for (const root of ["~/outbox", "$HOME/outbox"])
+    assert.throws(() => fileStore(root), /write the whole path/);
 });

@@ -41,5 +41,11 @@ test("an order is one payment, so both are", async (t) => {
 
 test("only one has paid a reference that is paid again on purpose (Z3404)", async (t) => {
   const { outcomes, transfers } = await race(t, { ...order(300), again: true });
-  assert.deepEqual([outcomes, transfers.map(upkeepOf)], [["beaten", "paid"], ["marker", undefined]]);
+  assert.deepEqual(
+    [outcomes, transfers.map(upkeepOf)],
+    [
+      ["beaten", "paid"],
+      ["marker", undefined],
+    ],
+  );
 });

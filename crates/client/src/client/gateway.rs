@@ -155,7 +155,10 @@ impl Gateway {
 
     /// A `POST` of `body` to `path`, still to be sent.
     pub fn posting(&self, path: &str, body: &impl Serialize) -> RequestBuilder {
-        self.connections.client().post(format!("{}{path}", self.url)).json(body)
+        self.connections
+            .client()
+            .post(format!("{}{path}", self.url))
+            .json(body)
     }
 
     /// Sends `request`. Any status but the `expected` one is a miss.

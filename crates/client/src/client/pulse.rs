@@ -35,6 +35,11 @@ impl Client {
         self.gateways.iter().map(condition).collect()
     }
 
+    /// Whether the gateway with this index says now that it has no backlog.
+    pub(super) async fn has_no_backlog(&self, index: usize) -> bool {
+        self.has_pulses && self.gateways[index].pulse().await == Some((Condition::Ready, true))
+    }
+
     pub(super) fn outlook(&self) -> Outlook {
         let health = |gateway: &Gateway| gateway.record.with(|health, _| *health);
         Outlook {

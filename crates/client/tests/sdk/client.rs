@@ -11,7 +11,7 @@ const LIARS: [Manner; 5] = [
     Silent,
 ];
 
-fn signed(fake: &Fake, sequence: u64, amount: u64) -> SignedTransfer {
+pub fn signed(fake: &Fake, sequence: u64, amount: u64) -> SignedTransfer {
     let sender = key(7).address();
     let recipient = key(8).address();
     Transfer {

@@ -81,6 +81,10 @@ pub enum Manner {
     Drips,
     /// Answers reads, and sits on a single transfer.
     Sits,
+    /// Is honest, and its pulse says whether it has a backlog.
+    Says {
+        backlog: bool,
+    },
     /// Answers with too few signatures.
     Forges,
     /// Answers with valid proofs of something else: another slot, another nonce, another recipient.
@@ -195,6 +199,7 @@ impl Fake {
                 Manner::Silent | Manner::Hung | Manner::LosesQuorum => {
                     Router::new().fallback(std::future::pending::<()>)
                 }
+                Manner::Says { .. } => router().with_state(self.clone()),
                 _ => router().with_state(Self {
                     manner,
                     ..self.clone()
@@ -210,9 +215,12 @@ impl Fake {
                 let was_asked = *requests.borrow() > 0;
                 match manner {
                     Manner::Hung => std::future::pending().await,
-                    Manner::LosesQuorum if was_asked => StatusCode::SERVICE_UNAVAILABLE,
+                    Manner::LosesQuorum if was_asked => {
+                        StatusCode::SERVICE_UNAVAILABLE.into_response()
+                    }
+                    Manner::Says { backlog } => Json(Pulse { backlog }).into_response(),
                     // This gives no distance, so a busy machine cannot change the order.
-                    _ => StatusCode::NOT_FOUND,
+                    _ => StatusCode::NOT_FOUND.into_response(),
                 }
             };
             let router = router.route("/v1/pulse", get(pulse));

@@ -1,7 +1,13 @@
 //! What a subscriber proves of its feed. A payment that is on its way is not called missing (Z800).
 
 use crate::fake::{Fake, genesis, key};
-use axum::{Json, Router, body::Body, extract::Request, middleware::map_request, routing::{get, post}};
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::Request,
+    middleware::map_request,
+    routing::{get, post},
+};
 use futures_util::{StreamExt as _, future::join_all, stream};
 use lantern_client::{Client, Payments, gateway_rank};
 use lantern_protocol::{api::PaymentEvent, *};
@@ -275,7 +281,10 @@ async fn an_opening_balance_disproves_a_gap_only_once_the_genesis_bears_it_out()
             manifest,
         };
         let indexer = Router::new()
-            .route(&format!("/v1/accounts/{address}/opening"), get(Json(opening)))
+            .route(
+                &format!("/v1/accounts/{address}/opening"),
+                get(Json(opening)),
+            )
             .fallback(Json(history::Opening::default()));
         let indexers = Vec::from_iter(has_indexer.then_some(serve(indexer).await));
 

@@ -176,7 +176,8 @@ impl Args {
             clock.reach(number * apart).await;
             tasks.spawn(follow(
                 (merchants.payments_to_many(list, None)?)
-                    .holding(self.shape.funds.balance.saturating_mul(self.accounts), []).trusting_opening(),
+                    .holding(self.shape.funds.balance.saturating_mul(self.accounts), [])
+                    .trusting_opening(),
                 clock,
                 tell.clone(),
             ));

@@ -19,7 +19,12 @@ const INCOMPLETE =
 const NONE_YET = "No more payments found so far. Show more searches further back.";
 
 /** What an account's transfers to itself are for, when its wallet makes them unasked. */
-export const UPKEEP = { opening: "New lane", refund: "Hold released", "call-off": "Payment called off", marker: "Slot marked" };
+export const UPKEEP = {
+  opening: "New lane",
+  refund: "Hold released",
+  "call-off": "Payment called off",
+  marker: "Slot marked",
+};
 
 export interface Site {
   network: Network;

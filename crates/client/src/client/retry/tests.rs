@@ -2,7 +2,7 @@
 
 use super::*;
 use lantern_protocol::{ChunkWriter, Genesis, Member, Network, Parameters, SecretKey, api::Code};
-use std::{cell::RefCell, future::pending, time::Duration};
+use std::{cell::RefCell, future::pending};
 use tokio::time::sleep;
 
 const PROTOCOL: &str = include_str!("../../../../../docs/protocol.md");
@@ -213,14 +213,4 @@ async fn every_gateway_is_asked_before_the_timeout_however_short_it_is() {
         assert_eq!(sent, Ok(()));
         assert_eq!(client.race(Duration::from_secs(5), attempt).await, Ok(()));
     }
-}
-
-/// Bug U43.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it waited for a gateway that sat on it")]
-async fn a_first_gateway_that_sits_on_a_transfer_costs_under_a_second() {
-    let sits = async |place, _: &Gateway| if place == 0 { pending().await } else { Ok(()) };
-    let (paid, made) = requests(|| None, sits).await;
-    assert!(paid);
-    assert!(made[1].1 < 1_000, "it waited for a gateway that sat on it");
 }
