@@ -17,3 +17,5 @@ A second model checked this argument. It holds for a restore of the whole machin
 **Test.** `a_queued_payment_with_no_key_is_held_back_if_another_copy_has_made_its_like`, in `crates/client/tests/sdk/once.rs`. Beside it, `an_offline_folder_that_is_put_back_from_a_backup_signs_no_rival` is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof does not cover a folder that is put back without its machine.
+
+[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. It also says what another design could still do, and awaits a second reader.

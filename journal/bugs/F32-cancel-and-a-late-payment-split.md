@@ -20,3 +20,5 @@ So a mend must let the owner give way. A call-off would take two rounds. The fir
 **Test.** `a_payment_that_races_its_call_off_is_paid_or_cancelled`, in `crates/client/tests/sdk/cancelling.rs`, is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that no wallet can avoid the split, and a ledger that credited the slot once might still let an honest owner pay the held money to its payee.
+
+[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. It also says what another design could still do, and awaits a second reader.

@@ -165,3 +165,10 @@ With a cursor and no word on what is held, an SDK can settle nothing, and says o
 `after_a_reboot_just_after_a_payment_only_a_true_loss_is_called_missing` shows that. It first replaced the test that is expected to fail, but it allows the `gap`, so we put that test back. The 160 random spells now also check that `missing` is never too large.
 
 **What is left.** After a quorum lose unread stretches, a subscriber that missed nothing is warned of a `gap` if its sum is unknown, or if they restarted just after it was paid. No payment is hidden, and none is falsely called `missing`.
+
+## Where it stands
+
+`gap` means "a missed payment cannot be ruled out", and only `missing` says that one was. So what is left is a "not known" where 0.2.0 sometimes knew, and no wrong answer.
+
+The lost tests are restored in two halves. `feed.rs` demands one gap from a gateway whose quorum has lost its feeds, and from one that lost a stretch of a busy shop's. `a_busy_shop_that_gives_no_sum_…`, in `cli/tests/credits.rs`, gives such a gap to an SDK that was told no sum, beside real validators. It demands no gap unless a payment is hidden.
+That holds only for an account that had nothing before its feed began. `so_is_one_that_had_money_…` is expected to fail. No one test joins a wiped quorum to an SDK.

@@ -51,3 +51,5 @@ The test that was expected to fail is now `a_transfer_that_a_gateway_sits_on_cos
 That money may be held is still open. `a_rival_that_a_wallet_could_not_see_holds_no_money`, in `crates/client/tests/sdk/thawing.rs`, is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that no wallet can avoid the split, and a ledger that credited the slot once might still let an honest owner pay the held money to its payee.
+
+[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. It also says what another design could still do, and awaits a second reader.

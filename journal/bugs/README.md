@@ -508,6 +508,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U12](U12-a-transfer-races-an-opening.md) | 2 | a gateway races an opening with a transfer that it kept | Open |
 | [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Fixed |
 | [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Partly fixed |
+| [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Open |
+| [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Fixed |
 | [U18](U18-every-list-is-incomplete.md) | 3 | One frozen sender makes every account's list incomplete | Open |
 | [U19](U19-older-builds-misread-a-thaw.md) | 2 | Builds from before lanes misread an account that has thawed | Open |
 | [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | A limit |
@@ -531,7 +533,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U39](U39-a-partial-upgrade-strands-a-validator.md) | 2 | a partial upgrade from `8cf3c353` can strand a validator | Open |
 | [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Fixed |
 | [U41](U41-payouts-wait-for-a-write-off.md) | 3 | Payouts wait for an operator once an earlier one's receipt is gone | Open |
-| [U43](U43-a-gateway-sits-on-transfers.md) | 3 | A gateway that seems well and sits on transfers costs each payment 5 s | Open |
+| [U43](U43-a-gateway-sits-on-transfers.md) | 3 | A gateway that seems well and sits on transfers costs each payment 5 s | Fixed |
 | [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Partly fixed |
 | [U45](U45-the-figures-were-an-older-builds.md) | 3 | the README gave an older build's better figures | Fixed |
 | [U46](U46-slow-payments-beside-a-laggard.md) | 3 | payments took over a second while a validator caught up | Open |
@@ -893,7 +895,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3204](Z3204-a-slow-anchor-looks-like-a-disk.md) | 3 | A slow anchor is reported as a slow disk | Partly fixed |
 | [Z3003](Z3003-a-new-payment-is-held-back.md) | 2 | One interrupted payment makes the wallet hold back the next | Fixed |
 | [Z3004](Z3004-a-treasury-waits-out-its-timeout.md) | 3 | Beside a dark validator, a restarted treasury refuses payouts for over 30 s | Fixed |
-| [Z3404](Z3404-two-devices-take-one-receipt.md) | 2 | Two devices are both told "Paid", for one transfer | Partly fixed |
+| [Z3404](Z3404-two-devices-take-one-receipt.md) | 2 | Two devices are both told "Paid", for one transfer | Fixed |
 | [Z3203](Z3203-each-post-repeats-its-preflight.md) | 3 | Each of a browser's posts repeats its CORS preflight | Fixed |
 | [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Open |
 | [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504 and Z3601 | Open |
@@ -915,3 +917,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4222](Z4222-an-empty-write-off.md) | 3 | A write-off records an empty line, and halts for nothing | Fixed |
 | [Z4240](Z4240-what-the-thawing-mocks-showed.md) | 2 | TypeScript sent a timed-out payment without asking its shop, and waited out a final refusal (Z4241) | Fixed |
 | [Z4242](Z4242-twins-of-misread-input.md) | 2 | The command took `1.000` for one, and the SDKs made a folder named `~` (Z4243) | Fixed |
+| [Z3103](Z3103-a-dead-connection.md) | 2 | After a change of network, a payment waits on a dead connection | Fixed |

@@ -13,3 +13,5 @@
 **Test.** `an_opening_rules_out_a_transfer_that_races_it`, in `crates/client/tests/sdk/thawing.rs`, is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that no wallet can avoid the split, and a ledger that credited the slot once might still let an honest owner pay the held money to its payee.
+
+[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. It also says what another design could still do, and awaits a second reader.

@@ -1,6 +1,6 @@
 # U17: A `held` that is too large hides payments
 
-> 2027-01-09, `619b9194`. Rank 2. **Partly fixed,** by [withdrawing `held`](#the-end).
+> 2027-01-09, `619b9194`. Rank 2. **Fixed,** by [withdrawing `held`, and proving the opening balance](#the-end).
 
 ## How it showed
 
@@ -34,4 +34,8 @@ A model that [checked the proof](../runs/checking-the-proofs.md) left this open,
 On 2027-01-10 `held` was [withdrawn](../decisions/a-feed-is-proved-by-its-client.md), so no sum that a subscriber states can hide a gap at a gateway. The tests above went with it, and `pruned_history_is_reported_as_a_gap` is what remains.
 
 The SDKs had a twin: an opening balance that was too large disproved every gap. A proof now fails if more is said to be held than a quorum has credited. See `a_sum_that_is_too_large_disproves_no_gap`, and TypeScript's "is reported if what is held is overstated".
-An opening balance that is too large by no more than what was missed can still hide that much. An SDK has no copy of the genesis to check it with, so its documentation warns of this.
+An opening balance that was too large by no more than what was missed still hid that much. So one above zero now disproves a gap only once an indexer has proved it against the genesis. Until then the answer is `gap`, which is "not known".
+A caller that read the genesis state itself, as `lantern watch` does, says so with `trusting_opening`. That also spares a long list, whose proofs take a chunk of the state for each account.
+
+A gateway could serve the same proof, and spare the indexer. We did not build that: it need not hold the state, and each answer is megabytes.
+The tests are `an_opening_balance_disproves_a_gap_only_once_…` in `client/tests/sdk/gaps.rs`, and three scenes in TypeScript's `gaps.test.ts`. Python calls Rust's.

@@ -9,14 +9,11 @@ Models found these, as testers and as readers. None has a test in CI. Each gets 
 | Z3502 | In a backlog, every gateway passes a share of its senders to each sibling, however slow. Some then wait over 30 s | [At full size, and on one machine](../runs/full-size-0.2.0.md) | Pass on only senders that have come twice, or what a cut-off gateway cannot send |
 | Z3504 | In overload, copies crowd out receipts, and 6% of payments were never confirmed | Measured on one machine | Drop copies before they cost a signature or the engine's time |
 | Z3307 | Wallets choose a near gateway, so two devices in two regions can split the votes ([W27](W27-two-devices-split-the-votes.md)) | Only read in the code | One order of gateways, unless the key has one device. Its cost is unmeasured |
-| Z3103 | When open connections go silent, as after a change of network, a TypeScript payment fails after 20 s. A merchant's withdrawal takes 31 s | Three and six runs, on real processes | After a second or two of silence, ask again on a new connection |
 | Z3108 | With its books 30 ms away, a shop takes 0.6 s to open an invoice, and 6 s for a withdrawal | One run at each distance | Fewer statements in turn, under the one lock for writes |
 | Z3112 | While a backup holds a snapshot of PostgreSQL, each write slows the next: from 208 invoices a second to 85, after 12,000 | Measured | Update no row in every write |
 | Z3202 | Payouts below the reserve are 17 to 47 times slower | Measured, with 2,000 rows | Read the recipients together |
 | Z3207 | Deposit links are 8 to 12 times slower than invoices, and 32 callers get little more than one | Measured | Not traced |
 
-Three twins of fixed bugs were seen, and left:
+A twin of a fixed bug was seen, and left:
 
-- `lantern pay ADDRESS 1.000` pays one unit, though files and pages refuse that as perhaps a thousand.
-- An SDK that is given the folder `~/x` makes one named `~`.
 - ClickHouse's password may go over plain HTTP.

@@ -1,6 +1,6 @@
 # Z3404: Two devices are both told "Paid", for one transfer
 
-> 2027-01-10, `806db036`. Rank 2. **Partly fixed.**
+> 2027-01-10, `806db036`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester of the browser wallet.
 
@@ -20,6 +20,20 @@
 
 Our first version missed two such comparisons. `lantern pay` no longer saw that the same payment was still pending, which an older test caught, and the browser wallet showed a beaten device the other's transfer.
 
-**What is left.** A payment whose reference its caller fixes, and which is meant to be new: a deposit link, `again: true`, or a Rust key that is not stamped. The same goes for one that is signed offline. The first three have no byte left to vary, so a mend needs a new signed format.
+## Where the reference is fixed
 
-**Tests.** `sdk/typescript/test/twins.test.ts`, whose last is expected to fail. `two_copies_do_not_take_one_receipt_for_two_payments`, in `client/tests/sdk/copies.rs`.
+A deposit link, and `again: true`, have no byte left to vary. So the wallet first pays a *marker*, which is one unit to itself with a nonce, and signs the payment only for the very next slot. One transfer is certified in a slot, and no two calls sign the same marker. So no two calls sign that payment.
+A device whose marker loses has signed nothing else. A Rust key that is not stamped now gets a nonce too, unless it is a row of a list in order, whose copies must sign the same bytes.
+
+| Option | Why not |
+|---|---|
+| Leave the wallet some bytes of a deposit's reference | It costs no round trip, but mends neither old links, other shops' links nor `again` |
+| Skip the marker if the last slot is this folder's own | A copy of the folder has the same last slot |
+| Sign both at once, and let the marker say whose the payment was | If a third transfer takes the marker's slot, nothing says |
+| A random signature | Validators lock the transfer, and a receipt holds no signature |
+
+**Cost.** A deposit takes one more round trip, and leaves one more row in the history. During an outage it fails with nothing signed, where it was left pending.
+
+**What this does not cover.** A reference that comes with no link and no `again` names an order, so two copies that are asked for it at once rightly share one payment, whatever their ids. Rust's `sign` and `pay_all`, and a draft, pay no marker: they report on a transfer that their caller holds.
+
+**Tests.** `sdk/typescript/test/twins.test.ts`. In `client/tests/sdk/copies.rs`, `two_copies_do_not_take_one_receipt_…`, and `wherever_a_deposit_is_paused_…`, which lets a second copy deposit at each of the first one's waits.
