@@ -1984,5 +1984,5 @@ Every mock of the Rust and TypeScript SDKs now thaws, and the clients have no br
 | `a_first_gateway_that_sits_on_a_transfer_costs_under_a_second` | U43's expected failure had gateways with no pulse, which another test demands get no copy for 5 s. It is now in `wallet-rules/tests/gateways.rs` with the same limit, and `client/tests/sdk/pulses.rs` drives it |
 | "a transfer goes to the first of the near gateways…" | It demanded no other request for 4 s, which was U43. It demands the same first gateway, and the times of the two spares |
 | The two tests in `cli/tests/credits.rs` that state an opening balance | They add `trusting_opening`, since their networks have no indexer. Without it they now get a gap, so **this is a narrower promise** ([U17](bugs/U17-a-sum-that-is-too-large.md)) |
-| Z3404's expected failure | It passes, and also demands the marker |
+| Z3404's expected failure, "an order is paid once, unless…" and "is cancelled, though the first half…" | The first passes. Each now has a marker before its payment with `again` |
 | K11's lost tests | Restored in part: see [its page](bugs/K11-a-false-gap.md#where-it-stands) |

@@ -193,11 +193,16 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
   });
 
   test("is cancelled, though the first half of its order was paid", async (t) => {
-    const { open, lose, received } = await scene(t);
+    const { ledger, open, lose, received } = await scene(t);
     await open().pay(order(450));
-    await lose((wallet) => wallet.pay({ ...order(450), again: true }));
+    await lose((wallet) => {
+      // Its marker goes through.
+      ledger.stalled = false;
+      ledger.once("settled", () => (ledger.stalled = true));
+      return wallet.pay({ ...order(450), again: true });
+    });
     assert.deepEqual(
-      [(await open().cancel({ ...transfer, sequence: 1 })).state, received()],
+      [(await open().cancel({ ...transfer, sequence: 2 })).state, received()],
       ["cancelled", 450],
     );
   });

@@ -3,7 +3,16 @@
 import assert from "node:assert/strict";
 import type { ChildProcess } from "node:child_process";
 import { test, type TestContext } from "node:test";
-import { Client, formatLink, Key, newPhrase, NO_REFERENCE, signTransfer, Wallet } from "../src/index.ts";
+import {
+  Client,
+  formatLink,
+  Key,
+  newPhrase,
+  NO_REFERENCE,
+  signTransfer,
+  upkeepOf,
+  Wallet,
+} from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
 import { gateway, Ledger, OPENING, type Twist } from "./support/fake.ts";
 import { DEAD, scratch } from "./support/harness.ts";
@@ -39,7 +48,10 @@ test("an order is paid once, unless it is asked for again or has no reference", 
   assert.deepEqual(await open().payLink(formatLink(network, order(1))), receipt);
   await open().pay({ ...order(1), again: true });
   for (const _ of [1, 2]) await open().pay({ recipient: carol.address, amount: 7n });
-  assert.deepEqual(amounts(ledger), [1, 1, 7, 7]);
+  assert.deepEqual(
+    ledger.transfers.map((it) => upkeepOf(it) ?? it.amount),
+    ["1", "marker", "1", "7", "7"],
+  );
 });
 
 test("a mistake signs nothing", async (t) => {
