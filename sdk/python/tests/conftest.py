@@ -4,8 +4,10 @@ import itertools
 import json
 import os
 import re
+import shutil
 import subprocess
 import time
+import tomllib
 from collections import defaultdict
 from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace

@@ -1,7 +1,6 @@
 import json
 import pickle
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -14,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-from conftest import lantern, new_address, new_localnet
+from conftest import lantern, new_address
 
 from lantern_pay import Client, Network, Payment, Wallet, address_of, create_wallet, errors, generate_phrase
 
