@@ -109,6 +109,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [A lookup is denied by locks alone](decisions/undecided-lookups.md) | A slot whose frozen lock was tried in vain is undecided, and gets 503. | Holds |
 | [What validators wait for under attack](decisions/waiting-under-attack.md) | Busy rules cause no wait for a vouch, but a long queue does. Senders at an attacker's address wait 10 s. | Holds |
 | [A feed is proved complete by its client](decisions/a-feed-is-proved-by-its-client.md) | The gateway says only that a stretch was pruned, and an SDK follows two gateways. | Holds |
+| [Why an honest owner's money can be held](decisions/held-money.md) | One proof for a key that signs twice for a slot, and what another design could still do. | Not yet checked |
 | [An HTTP server that strangers cannot fill](decisions/http-budgets.md) | Whoever holds the most memory or connections is evicted first. | Holds |
 | [Explaining every slow payment](decisions/explaining-slow-payments.md) | Whose vote came last, and why, with no trust in clocks. | Holds |
 | [What a gateway admits](decisions/gateway-admission.md) | The first flow control, which refused what it could not confirm in time. | Superseded |
@@ -241,6 +242,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [Four full-size runs of 0.2.0](runs/full-size-0.2.0.md) | It missed the second under attack, and its feed collapsed in overload. |
 | [Where the documents were weaker](runs/where-the-documents-were-weaker.md) | What became of each place where a document weakened a promise. |
 | [Checking the proofs](runs/checking-the-proofs.md) | A model judged each claim that a bug cannot be fixed. |
+| [The demo, after a hang](runs/the-demo-after-a-hang.md) | It took a payment after the validators had hung for 90 s, and its payer had cancelled another. |
 | [Testing `d4ce3c25`](runs/testing-d4ce3c25.md) | Eight testers' records and leads, and a verdict on each promise. |
 | [What mending `619b9194` cost](runs/what-mending-619b9194-cost.md) | Payments on one machine, before and after the fixes of rank 1. |
 | [Testing `619b9194` again](runs/testing-619b9194-again.md) | Three more testers: their records, what held, and the leads that nobody followed. |

@@ -16,8 +16,10 @@
 | Ask again after any silence | In a backlog every wallet would send copies, each with a new handshake |
 | Keep no connections | Each payment would pay two more round trips |
 
+The tester's script, on real processes on a shared machine, then took 1.8 s for the withdrawal and 2.0 s for the payment, in one run.
+
 **Cost.** A request that waits costs one pulse at 1.5 s, 4.5 s, 10.5 s and so on. One client's requests share it.
 
 **What is left.** A gateway with a backlog is not asked again, and nor is an indexer, which has no pulse. `fetch` chooses its own connection, so TypeScript can meet a second dead one, and over HTTP/2 it depends on the browser to notice. No browser was tried.
 
-**Tests.** `client/tests/sdk/connections.rs` and `sdk/typescript/test/connections.test.ts`.
+**Tests.** `client/tests/sdk/connections.rs` and `sdk/typescript/test/connections.test.ts`. The first of each failed with the wait set to 150 s.
