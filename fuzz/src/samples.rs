@@ -338,9 +338,16 @@ pub fn requests() -> Vec<Request> {
 }
 
 pub fn page() -> Page {
-    let listed = (0..)
-        .zip(entries().iter().map(|entry| entry.listing(&NETWORK)))
-        .collect();
+    page_of(|listing| match listing {
+        Listing::Receipt(id, _) => Listing::Id(id),
+        listing => listing,
+    })
+}
+
+/// Wire 5 lists a receipt by its id alone, and wire 6 with its slot.
+fn page_of(on_the_wire: fn(Listing) -> Listing) -> Page {
+    let listing = |entry: &Entry| on_the_wire(entry.listing(&NETWORK));
+    let listed = (0..).zip(entries().iter().map(listing)).collect();
     let until = Position { index: 3, ..START };
     Page {
         entries: listed,
@@ -429,6 +436,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Timing(Default::default()),
         Reply::Relayed(relayed(1, vec![0; 10])),
         Reply::Page(page().into()),
+        Reply::Page(page_of(|listing| listing).into()),
         Reply::Entries(entries()),
         Reply::SharedEntries([entries(), entries()].concat()),
         Reply::Report(

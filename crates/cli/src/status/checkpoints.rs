@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use lantern_net::{Frame, NetworkFolder};
 use lantern_protocol::{
-    Millis, Network, ValidatorId, decode,
+    Millis, ValidatorId, decode,
     wire::{ASK_CONDUCT, Conduct, PeerConduct, Reply, ReplyFrame, Request, RequestFrame},
 };
 use serde::Serialize;
@@ -16,13 +16,16 @@ use std::{fmt, time::Duration};
 /// How long a validator has to connect and answer.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// An honest seat that was behind has a few counts. So none is named that has so many times fewer than the first.
+const NOISE_BELOW: u64 = 10;
+
 #[derive(Debug, Serialize)]
 struct Findings {
     /// How many validators answered.
     answered: usize,
     /// For how long a checkpoint has been due.
     due_ms: Millis,
-    /// The seats that have withheld votes since the last checkpoint, most first.
+    /// The seats that have withheld most votes since the last checkpoint, `f` at most.
     withholders: Vec<ValidatorId>,
     seats: Vec<Seat>,
 }
@@ -52,7 +55,9 @@ pub async fn run(folder: &NetworkFolder, out: Output) -> Result<()> {
         "{answered} validators answered, and it takes {needed} that run 0.3.0 or later"
     );
 
-    let findings = Findings::of(&folder.network, &answers);
+    let members = folder.network.committee().members().iter();
+    let names = members.map(|member| member.name.clone()).collect();
+    let findings = Findings::of(names, folder.network.faults(), &answers);
     out.print(&findings, &findings);
     Ok(())
 }
@@ -71,22 +76,21 @@ async fn ask(folder: &NetworkFolder, validator: ValidatorId) -> Option<Conduct> 
 }
 
 /// The greatest figure that over `f` of `figures` reach.
-fn vouched(network: &Network, figures: impl Iterator<Item = u64>) -> u64 {
+fn vouched(faults: usize, figures: impl Iterator<Item = u64>) -> u64 {
     let mut figures = Vec::from_iter(figures);
     figures.sort_unstable();
-    figures.into_iter().nth_back(network.faults()).unwrap_or(0)
+    figures.into_iter().nth_back(faults).unwrap_or(0)
 }
 
 impl Findings {
-    fn of(network: &Network, answers: &[(ValidatorId, Conduct)]) -> Self {
-        let members = network.validators().zip(network.committee().members());
-        let seats = Vec::from_iter(members.map(|(id, member)| {
+    fn of(names: Vec<String>, faults: usize, answers: &[(ValidatorId, Conduct)]) -> Self {
+        let seats = Vec::from_iter((0..).zip(names).map(|(id, name)| {
             let others = answers.iter().filter(|(witness, _)| *witness != id);
             let seen = others.map(|(_, conduct)| &conduct.peers[usize::from(id)]);
-            let figure = |of: fn(&PeerConduct) -> u64| vouched(network, seen.clone().map(of));
+            let figure = |of: fn(&PeerConduct) -> u64| vouched(faults, seen.clone().map(of));
             Seat {
                 id,
-                name: member.name.clone(),
+                name,
                 withheld: figure(|it| it.withheld),
                 lately_withheld: figure(|it| it.lately_withheld),
                 receipts_fetched: figure(|it| it.receipts_fetched),
@@ -97,9 +101,12 @@ impl Findings {
 
         let mut withholders = Vec::from_iter(seats.iter().filter(|seat| seat.lately_withheld > 0));
         withholders.sort_by_key(|seat| std::cmp::Reverse(seat.lately_withheld));
+        let most = withholders.first().map_or(0, |seat| seat.lately_withheld);
+        withholders.retain(|seat| seat.lately_withheld >= most / NOISE_BELOW);
+        withholders.truncate(faults);
         Self {
             answered: answers.len(),
-            due_ms: vouched(network, answers.iter().map(|(_, conduct)| conduct.due_ms)),
+            due_ms: vouched(faults, answers.iter().map(|(_, conduct)| conduct.due_ms)),
             withholders: withholders.iter().map(|seat| seat.id).collect(),
             seats,
         }
@@ -155,4 +162,24 @@ impl fmt::Display for Findings {
             ])
         })
     }
+}
+
+#[test]
+fn a_seat_is_named_only_for_many_counts_that_over_f_others_report() {
+    let named = |reports: &[[u64; 7]]| {
+        let peer = |lately_withheld| PeerConduct {
+            lately_withheld,
+            ..PeerConduct::default()
+        };
+        let conduct = |counts: &[u64; 7]| Conduct {
+            due_ms: 0,
+            peers: counts.map(peer).into(),
+        };
+        let answers = Vec::from_iter((0..).zip(reports.iter().map(conduct)));
+        Findings::of(vec![String::new(); 7], 2, &answers).withholders
+    };
+    let (seen, lie) = ([0, 0, 0, 0, 6, 300, 500], [0, 0, 0, 900, 0, 0, 0]);
+    assert_eq!(named(&[lie, lie, [0; 7]]), [0; 0]);
+    assert_eq!(named(&[seen, seen, seen, [0; 7], [0; 7], lie, lie]), [6, 5]);
+    assert_eq!(named(&[[0, 0, 0, 0, 6, 0, 500]; 3]), [6]);
 }

@@ -230,3 +230,19 @@ fn so_does_a_rival_that_is_beaten_at_once() {
         scene.assert_exactly_the_liars_are_counted();
     }
 }
+
+/// A collector that has a run's first receipts tries the rest, and an honest signer that lacks those refuses it for the gap.
+#[test]
+fn receipts_that_are_dripped_count_against_no_honest_signer() {
+    let mut scene = Scene::new(4);
+    scene.cluster.conditions.latency = 300;
+    let stock = scene.put_by(3..35, 0);
+    scene.cluster.run(3_000);
+    for length in 1..=16 {
+        let receipts = stock.iter().filter(|it| it.transfers().len() == length);
+        scene.deliver(1, receipts.cloned().collect());
+        scene.cluster.run(700);
+    }
+    scene.cluster.run(10_000);
+    scene.assert_exactly_the_liars_are_counted();
+}

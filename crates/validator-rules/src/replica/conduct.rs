@@ -29,6 +29,9 @@ pub(super) struct Observations {
     unfinished: BoundedMap<Slot, Unfinished>,
     /// Those that have settled, each with the time by which an honest peer's vote has come.
     settled: VecDeque<(Instant, Slot)>,
+    /// Two recent places in the order of settling, the older first, and when the next is due. Honest peers have passed the older.
+    places: [u64; 2],
+    next_place_at: Instant,
 }
 
 impl Observations {
@@ -37,6 +40,8 @@ impl Observations {
             peers: vec![PeerConduct::default(); validators],
             unfinished: BoundedMap::new(hasher, MAX_UNFINISHED),
             settled: VecDeque::new(),
+            places: [0; 2],
+            next_place_at: Instant::ZERO,
         }
     }
 
@@ -48,7 +53,7 @@ impl Observations {
         (self.peers.iter_mut()).for_each(|peer| peer.lately_withheld = 0);
     }
 
-    pub fn count_withholders(&mut self, now: Instant) {
+    fn count_withholders(&mut self, now: Instant) {
         while let Some((_, slot)) = self.settled.pop_front_if(|(at, _)| *at <= now) {
             let unfinished = self.unfinished.get_mut(&slot);
             let suspects = unfinished.map(|it| std::mem::take(&mut it.suspects));
@@ -61,6 +66,16 @@ impl Observations {
 }
 
 impl Replica {
+    pub(super) fn tick_observations(&mut self) {
+        let (now, place) = (self.now.steady, *self.remembered_places().end());
+        let it = &mut self.observations;
+        if now >= it.next_place_at {
+            it.next_place_at = now + Duration(self.network.parameters().delay_ms);
+            it.places = [it.places[1], place];
+        }
+        it.count_withholders(now);
+    }
+
     /// A quorum has answered our batch, and too few cover `transfer`. This is said again as more votes come.
     pub fn note_unfinished(&mut self, transfer: Transfer, covers: impl Fn(ValidatorId) -> bool) {
         let slot = transfer.slot();
@@ -68,6 +83,16 @@ impl Replica {
             if let Some(unfinished) = self.observations.unfinished.get_mut(&slot) {
                 unfinished.suspects.retain(|&peer| !covers(peer));
             }
+            return;
+        }
+
+        // An honest signer that has yet to hear of the transfer before refuses this one for the gap.
+        let before = (slot.sequence.checked_sub(1)).map(|sequence| Slot { sequence, ..slot });
+        let is_old = |before| {
+            self.place_of(before)
+                .is_some_and(|it| it <= self.observations.places[0])
+        };
+        if !slot.opens() && !before.is_none_or(is_old) {
             return;
         }
 

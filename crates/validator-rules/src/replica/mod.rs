@@ -318,7 +318,7 @@ impl Replica {
     pub fn forget_old(&mut self) {
         self.overdue.end_first_tries();
         self.sweep_leftovers();
-        self.observations.count_withholders(self.now.steady);
+        self.tick_observations();
         self.indexes.caches.history.forget_old(self.now.steady);
         for slot in self.batches.forget(self.now.steady) {
             if self.safety.locks().has(slot) {
