@@ -8,20 +8,21 @@ use crate::{
     line::lock,
     measure::unix_ms,
     testnet::{Conduct, Node},
-    wallets::Wallet,
+    wallets::{self, Wallet},
 };
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
 use lantern_checker::{Act, Event};
 use lantern_net::{Acceptor, Frame};
 use lantern_protocol::{
-    BASE_DEPTH, Certificate, Entry, EntryId, InclusionBuilder, Listing, Millis, Position, Receipt,
-    Shortfall, SignedTransfer, ValidatorId, Vote, decode,
+    BASE_DEPTH, Batch, Certificate, Entry, EntryId, Inclusion, InclusionBuilder, Listing, Millis,
+    Position, Receipt, Shortfall, SignedBatch, SignedTransfer, ValidatorId, Vote, decode,
     wire::{MAX_PAGE, Page, Reply, ReplyFrame, Request, RequestFrame},
 };
 use serde_json::{Value, json};
 use std::{
     collections::HashMap,
+    ops::Range,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -47,8 +48,10 @@ pub const STOCK: Abuse = Abuse {
 
 /// How many wallets one burst takes. Each sends a run of [`BASE_DEPTH`].
 const SENDERS: usize = 256;
-/// A stranger makes so many bursts of twice that size, a second apart.
-const FRESH_BURSTS: u64 = 5;
+/// A stranger makes so many bursts, a second apart, each from a quarter as many.
+const FRESH_BURSTS: u64 = 4;
+/// Its batches are padded from wallets that are in no run's genesis. Honest votes refuse each, so every receipt is long.
+const UNFUNDED: Range<Wallet> = Wallet::MAX - 7_000..Wallet::MAX;
 /// How long before a cut a stock is put by, and how long before it that is spent.
 const PUT_BY: Millis = 20_000;
 const SPENT: Millis = 5_000;
@@ -72,36 +75,44 @@ async fn sleep_until(time: Millis) {
     sleep(Duration::from_millis(time.saturating_sub(unix_ms()))).await;
 }
 
-/// A run of this `length` from each of `senders`, which the record is told may settle or not.
+/// A run of this `length` from each of `senders`.
 fn sign(flood: &Flood, senders: &[Wallet], length: u16, mark: u8) -> Vec<SignedTransfer> {
     let network = &flood.scene.folder.network;
-    let runs = in_parallel(senders, |&sender| {
-        run(network, sender, 0..length.into(), mark)
-    });
-    let transfers = runs.concat();
-    for SignedTransfer { transfer, .. } in transfers.iter().filter(|_| length > 1) {
-        (flood.scene.record).add(Event::Sent(transfer.to_bytes(), Act::Stray));
-    }
-    transfers
+    let sign = |&sender: &Wallet| run(network, sender, 0..length.into(), mark);
+    in_parallel(senders, sign).concat()
 }
 
-/// A receipt for each of `transfers`, if all `voters` accept them. The `liars` make their votes as long as votes can be.
+/// Tells the record whether `transfers` must settle, or only may.
+fn record(flood: &Flood, transfers: &[SignedTransfer], must_settle: bool) {
+    let act = if must_settle {
+        Act::Abandon
+    } else {
+        Act::Stray
+    };
+    for SignedTransfer { transfer, .. } in transfers {
+        (flood.scene.record).add(Event::Sent(transfer.to_bytes(), act));
+    }
+}
+
+/// A receipt for each transfer of `signed` that all `voters` accept. The `liars` make their votes as long as votes can be.
 async fn prove(
     flood: &Flood,
-    transfers: Vec<SignedTransfer>,
+    signed: &SignedBatch,
     voters: &[ValidatorId],
     liars: &[ValidatorId],
 ) -> Vec<Entry> {
-    let (signed, network) = (flood.batch(transfers), &flood.scene.folder.network);
+    let network = &flood.scene.folder.network;
     let header = signed.batch.header();
-    let mut votes: Vec<_> = flood.show(&signed, voters).collect().await;
-    votes.retain(|vote| vote.shortfalls.is_empty());
+    let votes: Vec<_> = flood.show(signed, voters).collect().await;
     if votes.len() < voters.len() {
         return Vec::new();
     }
 
     let builder = InclusionBuilder::new(&signed.batch);
-    let inclusions = Vec::from_iter((0..header.leaves).map(|leaf| builder.inclusion(leaf.into())));
+    let inclusions = (0..header.leaves).map(|leaf| builder.inclusion(leaf.into()));
+    let is_covered =
+        |it: &Inclusion| (votes.iter()).all(|vote| vote.covers(it.run, it.earlier.len() as u16));
+    let inclusions = Vec::from_iter(inclusions.filter(is_covered));
     let key = |&id| (id, flood.scene.spec.key(Node::Validator(id)).key());
     let liars = Vec::from_iter(liars.iter().map(key));
     in_parallel(&inclusions, |inclusion| {
@@ -140,7 +151,9 @@ async fn deliver(flood: &Flood, victim: ValidatorId, receipts: Vec<Entry>) -> us
 
 async fn with_fresh_transfers(flood: Arc<Flood>) -> Result<Value> {
     let wallets: Vec<_> = flood.wallets.clone().collect();
-    let sets = wallets.chunks_exact(2 * SENDERS * FRESH_BURSTS as usize);
+    let sets = wallets.chunks_exact(SENDERS / 4 * FRESH_BURSTS as usize);
+    let unfunded = |&wallet: &Wallet| wallets::self_payment(&flood.scene.folder.network, wallet);
+    let padding = in_parallel(&Vec::from_iter(UNFUNDED), unfunded);
     let mut taken = Vec::new();
     for ((proposer, at), senders) in cuts(&flood, PUT_BY).zip(sets) {
         // A validator that had the batch would settle all of it from the first receipt.
@@ -148,12 +161,15 @@ async fn with_fresh_transfers(flood: Arc<Flood>) -> Result<Value> {
         voters.retain(|id| *id != proposer);
         voters.truncate(flood.scene.folder.network.quorum());
 
-        let (flood, voters) = (&*flood, &voters);
+        let (flood, voters, padding) = (&*flood, &voters, &padding);
         let signed =
-            (senders.chunks(2 * SENDERS)).map(|senders| sign(flood, senders, BASE_DEPTH, 0));
-        let bursts = signed.zip(1..).map(|(transfers, nth)| async move {
+            (senders.chunks(SENDERS / 4)).map(|senders| sign(flood, senders, BASE_DEPTH, 0));
+        let bursts = signed.zip(1..).map(|(ours, nth)| async move {
             sleep_until(at - nth * 1_000).await;
-            deliver(flood, proposer, prove(flood, transfers, voters, &[]).await).await
+            let signed = flood.batch([&ours[..], padding].concat());
+            let receipts = prove(flood, &signed, voters, &[]).await;
+            record(flood, &ours, !receipts.is_empty());
+            deliver(flood, proposer, receipts).await
         });
         taken.push(join_all(bursts).await.into_iter().sum::<usize>());
     }
@@ -206,9 +222,9 @@ async fn with_a_stock(flood: Arc<Flood>) -> Result<Value> {
             sign(&flood, senders, BASE_DEPTH, 0),
             sign(&flood, senders, 1, 1),
         );
-        let rivals = flood.batch(rivals);
+        let (signed, rivals) = (flood.batch(ours.clone()), flood.batch(rivals));
         let planted = flood.show(&rivals, hold_rivals).count();
-        let (_, stock) = tokio::join!(planted, prove(&flood, ours, voters, &liars));
+        let (_, stock) = tokio::join!(planted, prove(&flood, &signed, voters, &liars));
 
         sleep_until(at - SPENT).await;
         let (delivered, listed) = stock.split_at(stock.len() / 2);
@@ -221,9 +237,31 @@ async fn with_a_stock(flood: Arc<Flood>) -> Result<Value> {
         taken.push(deliver(&flood, victim, delivered.to_vec()).await);
         sleep_until(at + SPENT).await;
         fetched.push(std::mem::take(&mut lock(&feed).fetched));
+        record(
+            &flood,
+            &ours,
+            release(&flood, signed.batch, &stock, voters[0]).await,
+        );
     }
     flood.run_to_the_end(tasks).await;
     Ok(json!({ "receipts_by_turn": taken, "fetched_by_turn": fetched }))
+}
+
+/// Has all of a `stock` of receipts from `batch` settle, so that the checker knows what the ledgers must hold. Returns whether `voter` took it.
+async fn release(flood: &Flood, batch: Arc<Batch>, stock: &[Entry], voter: ValidatorId) -> bool {
+    let Some(Entry::Receipt(run)) = stock.first() else {
+        return false;
+    };
+    let (mut certificate, network) = (
+        run.receipt().certificate.clone(),
+        &flood.scene.folder.network,
+    );
+    let lies = certificate.votes.iter_mut();
+    for vote in lies.filter(|vote| !flood.honest.contains(&vote.voter)) {
+        let key = flood.scene.spec.key(Node::Validator(vote.voter)).key();
+        *vote = Vote::new(network, vote.voter, &key, &batch.header(), Vec::new());
+    }
+    deliver(flood, voter, vec![Entry::Batch(batch, certificate)]).await > 0
 }
 
 /// Plays the `liar`'s feed to whoever has dialled. It answers nothing else.
