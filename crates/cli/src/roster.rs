@@ -26,7 +26,7 @@ const MAX_FILE: u64 = 1 << 20;
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// Sign your validator's new address, or a new key's claim to a seat, for the next draft
-    Describe(describe::Args),
+    Describe(describe::DescribeArgs),
     /// Write a draft of the next roster, and print its id
     Draft(DraftArgs),
     /// Have your validator back a draft, in place of any other

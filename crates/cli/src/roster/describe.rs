@@ -9,7 +9,7 @@ use lantern_protocol::{Descriptor, Network, Rosters, ValidatorId};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct DescribeArgs {
     #[command(flatten)]
     validator: validator::Args,
     /// Where others will reach it. With --new-key, the default is where the seat is now
@@ -29,7 +29,7 @@ pub struct Args {
     out: PathBuf,
 }
 
-pub async fn run(args: Args, out: Output) -> Result<()> {
+pub async fn run(args: DescribeArgs, out: Output) -> Result<()> {
     ensure!(
         args.endpoint.as_deref().is_none_or(Descriptor::is_endpoint),
         "--endpoint must be of the form host:port"
