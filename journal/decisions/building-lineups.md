@@ -1,10 +1,8 @@
 # Building lineups
 
-> 2027-01-10, `bed1bc99`. **Being built.**
+> 2027-01-10, `3c6e187c`. **Holds.**
 
-[The design](lineups.md) has the rules and the build order, and this page uses its numbers. It says what is in the code, where that departs from the design, what was measured, and what is next.
-
-**Only the simulator runs version 2.** It calls `Restore::allow_lineups`, and no process does. So real networks behave as before, but for the count `r`.
+[The design](lineups.md) has the rules and the build order, and this page uses its numbers. It says what is in the code, where that departs from the design, and what the simulator showed. [The switch](the-switch.md) is about real processes.
 
 ## What is built
 
@@ -20,9 +18,9 @@
 | 12: making lineups | `core/src/claims.rs`, `validator-rules/src/lives/showing.rs`, `gateway-rules/src/lineups.rs`, `reads/renewal.rs` | The same |
 | Both words | `safety/src/lives/own.rs`, `witness.rs`. `--alone` is `Testimony::Alone` | `traps/lives.rs` |
 | Part 2 of the upgrade: opening version 2 by a roster | `safety/src/lives/switch.rs` | `traps/switching.rs` |
+| 2, and part 3 of the upgrade: [keepers and names](keepers-and-names.md) | `safety/src/lives/keeper.rs`, `leaving.rs` | `traps/keepers.rs`, `traps/switching.rs` |
 | 13: tallies of ballots | `validator-rules/src/roster/tallies.rs` | The same, and the seeds |
 
-The planted bugs from `floors-refuse-nothing` on each remove one of those rules. Each was planted, and its test failed. Two were missed at first, and got better tests.
 The new rules share five small changes of stage with the old ones, at the end of `recovery.rs`, and the adoption of a page of locks. They added three constants: the step, the jump and the lowest new life. Every wait follows from `skew_ms` and `delay_ms`.
 
 ## Where it departs from the design
@@ -70,34 +68,56 @@ A lost disk votes again 9 to 11 s after its start. A reboot of all four takes un
 
 ## Seeds
 
-`LINEUPS=1` founds the simulator's worlds in version 2. The liar that lies in recoveries then also claims without pause, passes on every claim that it overhears, and gives empty reports as a voter.
+Seeds and traps found their networks in version 2. `FENCES=1` founds them in version 1, and `UPGRADE=1` then opens version 2 in mid-run, also during a recovery or a reboot of all.
+Some worlds keep a lock's holders apart while another loses its disk. Before that, a new life that adopted no locks failed none of 600 seeds. It now fails 5, and floors that refuse nothing fail 15.
 
-| World | Seeds that passed |
+| World, 700 seeds each | Failed |
 |---|---|
-| Plain | 1,990, and the one with 100 validators |
-| Reboots, silent rollbacks and clock steps | 1,000 |
-| Those and anchors | 500 |
-| Those and quarrels over rosters | 400 |
-| Anchors, with takeovers that are undone | 400 |
-| The worst liars, full disks, sluggish validators, lanes, hoarders, listed gateways | 100 each |
+| Reboots | None |
+| Reboots, anchors and rosters | None |
+| Reboots, anchors and takeovers | One: [Z4100](../bugs/Z4100-a-break-outlasts-a-rivals-claim.md) |
+| An upgrade, with reboots | None |
+| An upgrade, with anchors and takeovers | None |
+| An upgrade, with lanes and full disks | None |
 
-CI runs 550 of them. No seed opens version 2 in mid-run.
+Hoarders beside full disks stop payments in both versions. In the one such seed that we read, their locks took up to 17 of a budget's 20 KB, as in [J4](../bugs/J4-cramped-seeds.md).
 
-**The seeds are blind to one rule.** With floors that refuse nothing, 18 of 600 fail. With a new life that adopts no locks, none of 600 does, probably since peers finish every lock within the grace. Only a trap catches that. A world that keeps a lock's holders apart is wanted.
+The seeds count a seat with twins among the `f`. So [`twins.rs`](../../crates/sim/tests/twins.rs) has honest twins vote at will, beside `f` liars, on wrong clocks. Its 60 seeds certify 897 slots, none twice. With no locks adopted 27 of them fail, and with one voter fewer 18. It makes no reads.
 
-Two seeds failed at first through the world, and not the rules. A liar that has claimed has ended its own life, so it cannot help in a truce until it is admitted again. It now counts among those that may need to recover, as twins do.
+**Running the old traps under version 2 found three more bugs,** which the traps that were written for it had missed.
 
-## What is next
+- A replaced process counted a denial from a peer that had itself been replaced, or had lost its disk.
+- A report from the wrong life was never asked for again, which stalled count b.
+- The simulator's own watch missed ballots that left only inside a proof.
 
-1. **Z4060 to Z4062,** from [the second reading](../runs/reading-the-lineups-code.md). Two are double spends. No departure is in the model, and nor is `switch.rs`.
-2. **The rest of step 5.** `--alone` does not yet undo `recover`, since the log does not say why a loss is only possible. The old traps still run only under version 1: `traps/lives.rs` has new ones for U2, U6, Z200, Z1672 and A6, and none for two primaries, old key files or Z281. A full disk's report has no trap.
-3. **Processes (step 7).** None of this has run in one.
-   - Make version 2 the newest, delete `allow_lineups`, and write store 7. Until then its two records may change.
-   - A gateway believes claims only if its *genesis* has version 2. It must be told of the open roster, and fetch rosters at once when it is shown a claim. So no test yet has a gateway pay across the switch.
-   - The gateway's requests for shares still name a date, and so the zero lineup. The first floor refuses them.
-   - A maker that speaks wire 5 is refused with `Fenced`. It must be told to upgrade.
-   - `trust --alone`, and `status` for the life and a closed turn. The driver's quarantine is then needless, and the anchor's commands still ask for tenures.
-   - A validator in version 2 refuses a fence with `NotReady`, so an old recovery learns of the roster only at the next turn.
-4. **Leaving life 0** is not built, and the third reading's pause beside silent liars is unsolved. Until a seat leaves, its old copies share its life.
-5. **Keys (step 6).** Nothing here looks at a committee's number, since only 0 verifies. A report must name one, a new key must count as a jump, and a roster must raise a floor.
-6. Measure claims at full load, with real processes.
+## Each flaw in the models is planted
+
+This is acceptance test 1. The bugs are in [`planted-bugs.toml`](../../crates/sim/planted-bugs.toml), each with its trap.
+
+| Flaw | Planted bug |
+|---|---|
+| `VotesInAnyLife` | `a-lineup-need-not-name-its-signer` |
+| `IgnoresFloors`, `BallotsIgnoreFloors` | `floors-refuse-nothing`, `a-ballot-passes-no-floor` |
+| `AdoptsNoLocks`, `AdoptsNoFloors` | `a-new-life-adopts-no-locks`, `a-new-life-adopts-no-floors` |
+| `AdoptsNoBond`, `AdoptsNoTurn` | `a-new-life-forgets-a-bond`, `a-new-life-signs-in-a-closed-turn` |
+| `CountsSupersededReports`, `AcceptsLowerClaims` | `a-superseded-report-counts`, `a-report-counts-for-a-lower-claim` |
+| `OneReportFewer`, `CountsUnadmitted` | `a-new-life-needs-one-voter-fewer`, `a-new-life-counts-those-not-admitted` |
+| `CountsOwnSeat` | `a-predecessor-answers-its-successor` |
+| `NoNonce`, `JumpsTie` | `two-clones-pick-one-life`, `two-jumps-tie` |
+| `BarriersIgnoreLineups` | `a-read-passes-no-floor` |
+| `OneMayBeMissing`, `OneRound`, `NoOneMoment` | `one-peer-may-miss-a-reboot`, `a-doubt-takes-one-round`, `another-life-answers-the-second-round` |
+| `WordCountsDoubters`, `TrustTellsNobody`, `WordIgnoresTwins` | `a-word-counts-doubters`, `a-word-tells-nobody`, `a-word-outlives-a-jump` |
+| `LostCountsAsDoubter`, `CrashEndsLoss` | `a-lost-disk-counts-as-a-doubter`, `a-crash-ends-a-loss` |
+| `NoJump`, `NewKeyIsNoJump` | `a-standby-only-steps`, `a-copy-only-steps`, `a-new-key-is-no-jump` |
+| `OutPassesLaterKeys`, `VotesNameNoRoster` | `a-committee-never-closes`, `a-header-names-any-committee` |
+| `ReportsOfAnyRoster`, `NewcomerNotAdmitted` | `reports-of-two-committees-add-up`, `a-new-key-adopts-no-locks` |
+| Of keepers | `a-life-changes-its-keeper`, `a-life-ignores-its-anchors-address` |
+| Of names | `a-name-needs-no-denials`, `leaving-life-0-adopts-no-locks`, and it shares the count `r` |
+
+The other flaws are stated limits, such as a false word, so there is no rule to remove.
+
+## What is left
+
+1. **Delete the old rules (step 9),** with every trap that is marked `in_version_1`.
+2. No departure is in the model, and nor is `switch.rs`.
+3. Measure claims at full load, with real processes.

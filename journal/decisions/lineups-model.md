@@ -1,6 +1,6 @@
 # Lineups: what the model checks
 
-> 2027-01-09, `89dbbfa2`. **Holds.** It models [a design](lineups.md) that is being built, and is not yet on. It runs none of the validator's code.
+> 2027-01-09, `89dbbfa2`. **Holds.** It models [a design](lineups.md) that is now version 2. It runs none of the validator's code.
 
 [`lineups.rs`](../../crates/model/src/lineups.rs) has votes, reads, the three counts and keys. [`ballots.rs`](../../crates/model/src/ballots.rs) has rosters.
 
@@ -75,7 +75,7 @@ The workspace's overflow checks found one slip: a shift by a later key's life, i
 ## Not checked
 
 - **Liveness:** the survey, the grace, and giving way.
-- **That a life has one history.** The witness and the row are assumed to see to that. `limit_clone_keeps_its_life` shows what happens if they do not.
+- **That a life has one history.** [Two other models](keepers-and-names.md#the-models) check that. `limit_clone_keeps_its_life` shows what happens if it fails.
 - Checkpoints, shares, lanes, runs, balances, paging and the following of feeds.
 - Ballots together with doubts or new keys. Several keys in one roster.
 - The upgrade, and founding again. Stale clients, and a key that is stolen after it retires. Taking the row at admission. Reports from future turns.

@@ -1,6 +1,6 @@
 # Lineups: the second and third readings
 
-> 2027-01-09, `89dbbfa2`. **A record.** It reads [a design](lineups.md) that is being built, and is not yet on. That page has the rules as cured.
+> 2027-01-09, `89dbbfa2`. **A record.** It reads [a design](lineups.md) that is now version 2. That page has the rules as cured.
 
 Each reader was a model that wrote none of the design. **[m]** is model-checked, with the name of [its test](../../crates/model/tests/lineups.rs). **[r]** was read in the code of `806db036`. **[a]** is only argued.
 A1 is seat A's life 1, and L lies. Both readings speak of the life's first form: a counter of 24 bits above a random number of 32, where a restart added one and a jump 256.
@@ -85,7 +85,7 @@ Count a and its induction held, and so did counts b and c given a true word. **T
 13. **A late admission takes the row from a live successor** [a]. Cure 3 moved the taking to admission, with no condition. A1 is admitted and paused. A2 is admitted, takes the row and votes. A1 wakes, and takes it.
     A2 is displaced, and restarts as *lost*, since its log lacks that head. A1 is void. Beside `f` dark no word helps, though A2's disk is whole. *Cure:* swap from the head that the survey saw stand still. If that fails, survey again.
 14. **Leaving life 0 stops payments beside `f` silent liars** [a]. They say that they vote, so a seat leaves. It is then out for the grace and 4 s more, and no quorum is left: about 12 s in each turn of 30, for up to 67 turns.
-    **No cure yet.** The seat cannot vote on in life 0 through the grace, since makers name the new life once it is shown. Trying count c first saves 3 s. Measure it at step 7, and say so in the guide.
+    *Cure [m]:* it takes [a name](keepers-and-names.md#leaving-life-0), and signs under both that and life 0.
 15. **`DoubleVote` accuses more honest keys** [r]. Twins may now vote for rivals under different lineups, which the seal hides. Its text must say that it proves a liar only beside two *certificates*.
 
 This reading took minutes, and not hours. It found nothing against the second reading's cures 2, 5 to 8, 10, 11 and 13, or against cure 15's order of final and open, but only by argument.

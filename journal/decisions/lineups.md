@@ -1,6 +1,6 @@
 # Lineups: one rule for lost disks, twins and new keys
 
-> 2027-01-09, `89dbbfa2`. **Being built, and not yet on.** No network can open version 2, so [tenures](tenures.md) and fences still decide. The known issues below stay open until it is on.
+> 2027-01-09, `89dbbfa2`. **Holds,** as version 2 of the rules. This is the design as it was first written. [Building it](building-lineups.md) says where the code departs from it, and [keepers and names](keepers-and-names.md) amend rule 2 and the upgrade.
 
 ## The problem
 
@@ -121,10 +121,10 @@ Receipts do not change until a key does. The committee's number then takes the h
 
 1. Install the first everywhere, in any order, tills and direct wallets too. Nothing changes yet, so a reboot or a lost disk ends as it does today.
 2. Approve version 2 by roster. **Once that is final, no old recovery or doubt ends,** and a process of any stage votes to open it. **Once it is open,** validators take claims and lineups, and answer fences and tenures with the roster. Those that waited take new lives. So no old recovery can forget a floor.
-3. Each seat leaves life 0 **by itself,** in its own checkpoint turn, once `r` others vote. It doubts, with its own `trust`, so silent liars cannot strand it. `status` lists those that are left. Beside `f` silent liars, each such move stops payments for about 12 s (T14).
+3. Each seat leaves life 0 **by itself,** [under a name](keepers-and-names.md#leaving-life-0), and votes all along. `status` lists those that are left.
 4. The second release refuses a network below version 2.
 
-Life 0 keeps its stored time fence, or votes that `806db036` forgot are good again. Until step 3, about an hour among 100, a seat's old copies share life 0. **End them before step 2.**
+Life 0 keeps its stored time fence, or votes that `806db036` forgot are good again. Until step 3, a seat's old copies share life 0. **End them before step 2.**
 A new network begins in version 2, and needs none of this.
 
 Key files need no change: their `anchor` lines are ignored. Rows keep their format. A tombstone counts as empty, and a row with no stamp as restored.
@@ -213,7 +213,7 @@ Step 9 deletes about 2,500 lines of product, and 2,000 of models and tests:
 | A whole restart takes a new life too | [A] It must pay beside `f` dark, so only `n − f − 1` can hear of it. One clone tells B and L, and the other C and L. That is `limit_false_word` [M]. Signed positions are already as good a net, and every restart would change the lineup. |
 | A running process goes on through a failover (Z1674) | [A] While it is paused, an exact clone votes on the old primary, whose last writes are lost. Both have one life (`limit_clone_keeps_its_life` [M]). That would trade a rare wait for reopening Z400. |
 | Moving a life to another anchor in place | [A] It needs both databases and a command, and a snapshot from before the move keeps the life (W30b). A new life takes seconds. |
-| The anchor's table id in the life's record | [A] A life writes to one table, so no other row can show its head. The row is the binding. |
+| The anchor's table id in the life's record | [A] A life writes to one table, so no other row can show its head. That was wrong for a copied database, so [the address counts](keepers-and-names.md). |
 | Leaving a seat out after a refusal | [A] It would bound Z72. But a maker that is merely behind benches honest seats, and each maker must learn of each liar by itself. Claims are shown to everyone instead. |
 | Caching lineups by hash | [A] It saves 804 bytes a request among 100, for a cache, a bound and a new refusal. |
 | Ballots under each signer's own lineup | [A] A liar gives each peer another claim, so no two ballots match, and it can never be replaced. |

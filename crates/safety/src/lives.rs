@@ -9,6 +9,7 @@
 //! 3. It *lodges* that claim with its peers, who raise their floors. Each then *reports* its locks and its floors (`report.rs`).
 //! 4. It takes those on, and is *admitted* once it has enough reports (`admission.rs`).
 //! 5. A seat's new key is one more life (`keys.rs`).
+//! 6. A network that began under the older rules opens these (`switch.rs`), and each seat then leaves life 0 (`leaving.rs`).
 //!
 //! # Why that is safe
 //!
@@ -24,7 +25,7 @@
 //! holds the lower one's lock. That covers any number of twins and old disks. A claim that is never admitted only makes peers
 //! refuse more. `admission.rs` has the counts that need fewer voters, and what they assume.
 //!
-//! `crates/model` checks these rules, and `journal/decisions/building-lineups.md` says which are built.
+//! `crates/model` checks these rules, and `journal/decisions/building-lineups.md` says where the code departs from it.
 //!
 //! # What the caller must do
 //!

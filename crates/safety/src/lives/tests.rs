@@ -284,3 +284,28 @@ fn a_count_on_a_word_does_not_reopen_a_turn() {
     );
     assert_eq!(safety.closed_turn(), 9);
 }
+
+#[test]
+fn no_ballot_is_signed_under_a_lineup_that_a_floor_has_passed() {
+    let mut safety = claiming(Lost);
+    assert!((1..4).any(|peer| hear(&mut safety, peer, &life_report(Voting))));
+    sync(&mut safety);
+    let previous = safety.rosters().id();
+    let newcomer = Descriptor::taking(3, "new", &network(), &key(9), previous, "example.org:1");
+    let draft = Roster {
+        number: 2,
+        previous,
+        protocol: Protocol::LINEUPS,
+        descriptors: vec![newcomer.unwrap()],
+    };
+    let turn_ms = network().parameters().checkpoint_turn_ms;
+    safety.sign_ballot(WallTime(9 * turn_ms), Some(&draft));
+    let ballot = safety.cast_ballots().next().expect("it backs the draft");
+
+    let mut lives = [5; 4].map(|number| claim(1, number).statement);
+    lives[0] = safety.life().unwrap();
+    let lineup = lantern_protocol::Lineup::new(0, lives);
+    assert!(safety.sign_ballot_under(ballot, &lineup).is_ok());
+    safety.raise_floor(Instant::ZERO, &claim(1, 6));
+    assert!(safety.sign_ballot_under(ballot, &lineup).is_err());
+}
