@@ -4,12 +4,14 @@
 //! this validator held there. A page lists only what is durable, so a position never changes its meaning.
 
 mod saving;
+mod tables;
 
 use crate::disk::FeedItem as Item;
 use crate::tuning::replica::{LISTED_CHECKPOINTS, MAX_CERTIFIED_SET_BYTES, MAX_PASSED_OVER};
 use lantern_protocol::{CertifiedSet, EntryId, Listing, Millis, Position, wire::PAGE_SET_BYTES};
-use lantern_safety::{Hasher, LogIndex, Map};
+use lantern_safety::{Hasher, LogIndex};
 use std::collections::{BTreeMap, VecDeque};
+use tables::{BLOCK, Items, Known};
 
 /// An entry that is in the log, as the feed needs to know it.
 #[derive(Debug)]
@@ -35,12 +37,12 @@ struct Cover {
 pub(crate) struct Feed {
     /// Oldest first, and the last is the snapshot's. Every entry from the first on is listed.
     covers: VecDeque<Cover>,
-    items: VecDeque<Item>,
+    items: Items,
     /// The newest entries' listings, each with its index.
     listings: VecDeque<(LogIndex, Listing)>,
     listing_bytes: usize,
     /// The entries that need not be fetched, with the index of those that are listed.
-    known: Map<EntryId, Option<LogIndex>>,
+    known: Known,
     /// Those of them that are not listed, oldest first.
     passed_over: VecDeque<EntryId>,
     /// For each incarnation that restarted on this log: where the log ended at the last such restart.
@@ -52,10 +54,10 @@ impl Feed {
     pub fn new(hasher: Hasher, index: LogIndex, transfers: u64) -> Self {
         Self {
             covers: [Cover { index, transfers }].into(),
-            items: VecDeque::new(),
+            items: Items::default(),
             listings: VecDeque::new(),
             listing_bytes: 0,
-            known: Map::with_hasher(hasher),
+            known: Known::with_hasher(hasher),
             passed_over: VecDeque::new(),
             restarts: BTreeMap::new(),
         }
@@ -80,7 +82,7 @@ impl Feed {
 
     /// The record of a listed entry.
     pub fn record_of(&self, id: &EntryId) -> Option<LogIndex> {
-        *self.known.get(id)?
+        (*self.known.get(id)?).filter(|index| *index >= self.covers[0].index)
     }
 
     pub fn push(&mut self, listed: Listed) {
@@ -207,16 +209,25 @@ impl Feed {
 
     /// Stops listing whatever needs a record before `first`.
     pub(super) fn on_pruned(&mut self, first: LogIndex) {
-        while self.covers.len() > 1 && self.oldest_record_needed(self.covers[0].index) < first {
+        let is_cut = |feed: &Self| {
+            let start = feed.covers[0].index;
+            start < first || feed.oldest_record_needed(start) < first
+        };
+        while self.covers.len() > 1 && is_cut(self) {
             self.drop_oldest_cover();
         }
     }
 
     fn drop_oldest_cover(&mut self) {
         self.covers.pop_front();
+        self.forget_unlisted();
+    }
+
+    /// Frees some of what is no longer listed. After an attack that can be millions.
+    pub(super) fn forget_unlisted(&mut self) {
         let start = self.covers[0].index;
-        while let Some(Item { index, id, .. }) = self.items.pop_front_if(|item| item.index < start)
-        {
+        let unlisted = std::iter::from_fn(|| self.items.pop_before(start));
+        for Item { index, id, .. } in unlisted.take(BLOCK) {
             // An entry that was logged again for the checkpoint is listed further on, and stays known.
             if self.known.get(&id) == Some(&Some(index)) {
                 self.known.remove(&id);
@@ -225,7 +236,6 @@ impl Feed {
     }
 
     fn items_from(&self, index: LogIndex) -> impl Iterator<Item = &Item> {
-        self.items
-            .range(self.items.partition_point(|item| item.index < index)..)
+        self.items.from(index.max(self.covers[0].index))
     }
 }

@@ -319,6 +319,7 @@ impl Replica {
         self.overdue.end_first_tries();
         self.sweep_leftovers();
         self.tick_observations();
+        self.feed.forget_unlisted();
         self.indexes.caches.history.forget_old(self.now.steady);
         for slot in self.batches.forget(self.now.steady) {
             if self.safety.locks().has(slot) {

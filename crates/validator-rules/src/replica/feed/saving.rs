@@ -18,13 +18,14 @@ impl Feed {
     /// Prepares a new feed for the items that `private` lists.
     pub fn expect(&mut self, private: &PrivateSnapshot) {
         self.restarts.extend(private.restarts.iter().copied());
-        self.items.reserve(private.entries as usize);
         self.known.reserve(private.entries as usize);
     }
 
     /// Lists the next of those, by their ids alone.
     pub fn extend(&mut self, items: Vec<FeedItem>) {
-        (self.known).extend(items.iter().map(|item| (item.id, Some(item.index))));
-        self.items.extend(items);
+        for item in items {
+            self.known.insert(item.id, Some(item.index));
+            self.items.push_back(item);
+        }
     }
 }
