@@ -1,9 +1,12 @@
 //! A validator's settings. `deploy/validator.toml` explains each to an operator.
 
-use crate::machine::{LEAST_DISK_BUDGET_MIB, default_disk_budget_mib};
+use crate::{
+    Error,
+    machine::{LEAST_DISK_BUDGET_MIB, default_disk_budget_mib},
+};
 use lantern_net::{FileError, read_toml, resolve_paths, write_toml};
-use lantern_protocol::{Address, Backend, ValidatorId};
-use lantern_validator_rules::Defences;
+use lantern_protocol::{Address, Backend, Network, ValidatorId};
+use lantern_validator_rules::{Defences, DiskBudget};
 use lantern_vault::VaultAddress;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -168,6 +171,15 @@ impl Config {
         (!self.archive).then(|| u64::from(self.disk_budget_mib.get()) << 20)
     }
 
+    /// Only a test network may have a budget that is too small to be safe.
+    pub(crate) fn check_budget(&self, network: &Network) -> Result<(), Error> {
+        let least = DiskBudget::least(network.parameters(), network.genesis().state.accounts);
+        match self.budget().is_some_and(|budget| budget < least) && !network.genesis().test {
+            true => Err(Error::SmallBudget(least.div_ceil(1 << 20))),
+            false => Ok(()),
+        }
+    }
+
     /// Writes the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         write_toml(path, self)
@@ -188,12 +200,12 @@ fn at_the_full_load_the_default_budget_outlasts_liars_turns_for_years() {
     let parameters = lantern_protocol::Parameters::default();
     let bytes_per_second = 150_000.0 * 160.0;
     let turn = parameters.checkpoint_turn_ms as f64 / 1_000.0;
-    let budget =
-        lantern_validator_rules::DiskBudget::ordinary_part(Config::default().budget().unwrap());
+    let budget = DiskBudget::ordinary_part(Config::default().budget().unwrap());
     assert!(
         budget < Config::default().budget().unwrap(),
         "it holds its own voting reserve"
     );
+    assert!(Config::default().budget() >= Some(DiskBudget::least(&parameters, 40_000_000)));
     let room = budget as f64 * 15.0 / 16.0 - 2.0 * 44.0 * 40e6;
 
     // A checkpoint falls due, waits for a turn to begin, and is made within that one.

@@ -61,6 +61,11 @@ pub enum Error {
          changed. If it is open, run `lantern roster fetch`"
     )]
     NeedsLineups,
+    #[error(
+        "disk_budget_mib is too small for this network: a burst could pass it, or checkpoints might never fit; set it to {0} or \
+         more, on a file system that is a seventh larger"
+    )]
+    SmallBudget(u64),
     #[error("cannot use the witness at {}: {}", .0.display(), .1)]
     Witness(PathBuf, &'static str),
     #[error(transparent)]

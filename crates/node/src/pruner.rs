@@ -9,14 +9,13 @@ use crate::{
     outlook::Trends,
     pruning::Told,
 };
-use lantern_protocol::wire::MAX_FRAME;
 use lantern_validator_rules::{
     DiskBudget, DiskDemand, DiskPressure, DiskUsage, Input, Snapshot, Validator,
 };
 use std::{
     sync::{
         Arc,
-        atomic::Ordering::{Acquire, Relaxed, Release},
+        atomic::Ordering::Relaxed,
         mpsc::{self, RecvTimeoutError},
     },
     thread::JoinHandle,
@@ -33,8 +32,6 @@ pub(crate) struct Pruner {
     stop: mpsc::Sender<()>,
     thread: JoinHandle<()>,
     copier: Option<Copier>,
-    /// Whether the rules were last told of a limit on their room.
-    has_told_room: bool,
 }
 
 struct Watch {
@@ -100,10 +97,7 @@ fn is_due(last: &mut Option<Instant>) -> bool {
 impl Pruner {
     pub fn start(storage: Arc<Storage>, snapshot: Option<&Snapshot>) -> Self {
         let (stop, stopped) = mpsc::channel();
-        let told = Arc::new(Told {
-            ceiling: u64::MAX.into(),
-            ..Told::default()
-        });
+        let told = Arc::<Told>::default();
         snapshot.inspect(|it| told.progress.permit(it.keep_from, it.covered));
         let copier = Copier::start(storage.clone(), told.progress.clone(), snapshot);
         let heard = told.clone();
@@ -132,31 +126,7 @@ impl Pruner {
             stop,
             thread,
             copier,
-            has_told_room: false,
         }
-    }
-
-    pub fn told(&self) -> Arc<Told> {
-        self.told.clone()
-    }
-
-    /// Notes bytes that the hub already counts as unsynced.
-    pub fn on_append(&self, bytes: u64) {
-        self.told.appended.fetch_add(bytes, Release);
-    }
-
-    /// How much the rules may append for the next message, unless no message could take so much, and they know it.
-    pub fn room_to_tell(&mut self) -> Option<u64> {
-        let room =
-            (self.told.ceiling.load(Relaxed)).saturating_sub(self.told.appended.load(Relaxed));
-        let is_near = room < 2 * MAX_FRAME as u64;
-        let was_near = std::mem::replace(&mut self.has_told_room, is_near);
-        (is_near || was_near).then_some(if is_near { room } else { u64::MAX })
-    }
-
-    /// Says that an entry of this size was refused for lack of room.
-    pub fn want(&self, bytes: u64) {
-        self.told.wanted.fetch_max(bytes, Relaxed);
     }
 
     /// Lets the records that `snapshot` does not need go, once they are copied and their room is wanted.
@@ -213,8 +183,6 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     // In this order, a checkpoint that comes meanwhile cannot pass for a vault that is behind.
     let permitted = told.progress.permitted();
     let keep_from = told.progress.keep_from();
-    // This is read first, so that what comes meanwhile may be counted twice, and is never missed.
-    let appended = told.appended.load(Acquire);
     let Storage {
         hub, store, log, ..
     } = storage;
@@ -245,13 +213,10 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     hub.metrics.disk_budget.set(budget as i64);
 
     told.prune(storage, usage.reserved(), budget, usage.available);
-    told.looked_at.store(appended, Relaxed);
 
     let for_rules = log.bytes_from(permitted);
     let for_vault = usage.needed_log.saturating_sub(for_rules);
     let demand = DiskDemand {
-        keep_from,
-        refused: told.wanted.swap(0, Relaxed),
         is_indispensable: told.is_indispensable.load(Relaxed),
         is_downloading: status.is_some_and(|status| status.fetching.is_some()),
         is_vault_behind: for_vault > 0,
@@ -274,52 +239,6 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
         tell(Input::CrampedForAState(is_cramped));
     }
     (hub.is_short_of_room).store(pressure >= DiskPressure::High, Relaxed);
-    told.ceiling.store(appended + verdict.room, Relaxed);
     watch.report_vault(for_vault, budget.min(usage.available));
     watch.report(pressure, &usage, budget);
-}
-
-/// No pruner runs here, as if it had not yet looked.
-#[test]
-fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
-    use crate::{verify::tests::hub, writer::Writer};
-    use lantern_validator_rules::{Identity, Record, Restore, Testimony};
-    const BUDGET: u64 = 1 << 20;
-
-    let written_with = |records: u64| {
-        let hub = hub();
-        hub.live.send_modify(|live| live.budget = BUDGET);
-        let folder = tempfile::TempDir::new().unwrap();
-        let (storage, mut log) = Storage::for_test(hub, folder.path(), 1 << 16);
-        for _ in 0..15 {
-            log.append(|bytes| bytes.extend([0; 1 << 16]));
-            log.sync().unwrap();
-        }
-        let told = Arc::new(Told::default());
-        told.progress.permit(log.end(), log.end());
-        let identity = Identity {
-            network: storage.hub.network.clone(),
-            me: 0,
-            key: crate::verify::tests::key(0),
-            entropy: [0; 32],
-            parked_bytes: 0,
-            memory_bytes: 0,
-        };
-        let (witness, _) = Restore::new(identity, None).consult(Testimony::Nothing, false);
-
-        let writer = Writer::start(log, witness, storage.clone(), told.clone());
-        for _ in 0..records {
-            (told.appended).fetch_add(writer.append(Record::Founded), Relaxed);
-        }
-        writer.sync();
-        while storage.hub.unsynced_bytes.load(Relaxed) > 0 {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        writer.finish();
-        (storage.log.held().start, storage.log.bytes_from(0))
-    };
-
-    assert_eq!(written_with(10).0, 0);
-    let (_, used) = written_with(10_000);
-    assert!(used <= BUDGET, "{used} bytes are over its budget");
 }

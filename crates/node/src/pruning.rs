@@ -1,4 +1,4 @@
-//! Pruning the log, which both the pruner's thread and the writer's do.
+//! Pruning the log, which both the pruner's thread and a start do.
 
 use crate::{
     copier::{Copier, Progress},
@@ -8,44 +8,26 @@ use crate::{
 };
 use lantern_store::{Error, Log};
 use lantern_validator_rules::{DiskBudget, Input, Snapshot};
-use parking_lot::Mutex;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64},
     },
     time::Duration,
 };
 
-/// What the rules last said, and the answer.
+/// What the rules last said.
 #[derive(Default)]
 pub(crate) struct Told {
     pub progress: Arc<Progress>,
     pub is_indispensable: AtomicBool,
     pub do_payments_wait: AtomicBool,
-    /// All the bytes that they have appended, what that was at the last look, and what it may come to.
-    pub appended: AtomicU64,
-    pub looked_at: AtomicU64,
-    pub ceiling: AtomicU64,
-    /// The size of an entry that they have just refused.
-    pub wanted: AtomicU64,
     pub private_bytes: AtomicU64,
-    pub pruning: Mutex<()>,
 }
 
 impl Told {
-    /// Old records may take all but an eighth of the budget. So if much has come since the last look, they go before it is written.
-    pub fn prune_before_a_burst(&self, storage: &Storage) {
-        let unseen = (self.appended.load(Relaxed)).saturating_sub(self.looked_at.load(Relaxed));
-        if let Some(budget) = (storage.hub.budget()).filter(|budget| unseen > budget / 32) {
-            let reserved = storage.store.blobs().bytes() + storage.hub.unsynced_bytes.load(Relaxed);
-            self.prune(storage, reserved, budget, u64::MAX);
-        }
-    }
-
     /// Prunes until the log and what is `reserved` fit in the `budget`, or the rules or the vault need all the rest.
     pub fn prune(&self, storage: &Storage, reserved: u64, budget: u64, available: u64) {
-        let _alone = self.pruning.lock();
         let (log, keep_from) = (&storage.log, self.progress.keep_from());
         let room = DiskBudget::pruned_size(budget, available);
         while reserved + log.bytes_from(0) > room

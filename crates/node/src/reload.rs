@@ -41,7 +41,11 @@ pub(crate) fn follow(
 
     let (hub, me) = (hub.clone(), identity.me);
     let reload = move || -> Result<(), Error> {
-        let config = Config::load(&path)?;
+        let config = Config {
+            archive: hub.config.archive,
+            ..Config::load(&path)?
+        };
+        config.check_budget(&hub.network)?;
         crate::defences::check(&config, &hub.network, me)?;
         let peers = NetworkFolder::reload(&hub.config.network, &hub.network)?;
         for (peer, dialer) in &seats {

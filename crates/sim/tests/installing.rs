@@ -896,26 +896,20 @@ fn an_archive_that_is_killed_as_it_installs_gets_each_receipt() {
 /// It would write until the file system refused (Z4).
 #[test]
 fn an_archive_exports_no_more_than_it_has_room_for_and_goes_on_once_it_has() {
-    for is_full in [false, true] {
-        let mut cluster = cluster(20);
-        cluster.conditions.archives = true;
-        cluster.crash(3);
-        make_checkpoints(&mut cluster, &OTHERS, 6);
-        cluster.run(TURN);
-        cluster.start(3);
-        match is_full {
-            true => cluster.cramp(3, DiskPressure::Full),
-            false => cluster.leave_room(3, 1),
-        }
-        cluster.run(60_000);
-        assert_eq!(cluster.count(3, Event::Installing), 1);
-        assert_eq!(cluster.account(3, 0).next, 0, "it wrote with no room");
+    let mut cluster = cluster(20);
+    cluster.conditions.archives = true;
+    cluster.crash(3);
+    make_checkpoints(&mut cluster, &OTHERS, 6);
+    cluster.run(TURN);
+    cluster.start(3);
+    cluster.cramp(3, DiskPressure::Full);
+    cluster.run(60_000);
+    assert_eq!(cluster.count(3, Event::Installing), 1);
+    assert_eq!(cluster.account(3, 0).next, 0, "it wrote with no room");
 
-        cluster.cramp(3, DiskPressure::Normal);
-        cluster.leave_room(3, u64::MAX);
-        assert!(cluster.run_until(30_000, is_level));
-        assert_eq!(cluster.count(3, Event::Installed), 0);
-    }
+    cluster.cramp(3, DiskPressure::Normal);
+    assert!(cluster.run_until(30_000, is_level));
+    assert_eq!(cluster.count(3, Event::Installed), 0);
 }
 
 /// Each payment and each checkpoint then needs it.

@@ -10,14 +10,15 @@
 //!
 //! No checkpoint frees what only a vault still needs. One that is full of that waits for the vault, unless payments need it.
 //!
-//! A burst can come between two looks at the disk. So each look also limits what may be appended. The rules refuse an entry that
-//! would pass that limit, and it then counts as if it had been logged.
+//! The margins are shares of the budget. A real network's is [large enough](DiskBudget::least) for them to hold whatever can come
+//! between two looks at the disk. A test network may have less, so as to fill quickly, and a burst can then pass it.
 
 use crate::{
     disk::{DiskPressure, VotingReserve},
     tuning::budget::{
         ACCOUNT_BYTES, LARGE_BUDGET, PRIVATE_SHARE, SPARE_BYTES, TURNS_FOR_A_DOWNLOAD,
     },
+    tuning::checkpoint::DOWNLOAD_AT_LOG_PERCENT,
 };
 use lantern_protocol::{Millis, Parameters};
 
@@ -56,10 +57,6 @@ impl DiskUsage {
 /// What the validator has said since the last look.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskDemand {
-    /// The snapshot's `keep_from`.
-    pub keep_from: u64,
-    /// The most that it has named as its `wanted_room`, or zero.
-    pub refused: u64,
     /// Whether the others are too few to go on without it.
     pub is_indispensable: bool,
     /// Whether it is downloading a checkpoint.
@@ -79,16 +76,6 @@ pub struct DiskVerdict {
     pub awaits_vault: Option<bool>,
     /// Whether it can spare no room for a private snapshot, if that has changed.
     pub is_cramped_for_a_state: Option<bool>,
-    /// How many bytes may be appended until the next look.
-    pub room: u64,
-}
-
-/// An entry that did not fit.
-#[derive(Clone, Copy, Debug)]
-struct Refused {
-    bytes: u64,
-    at: Millis,
-    keep_from: u64,
 }
 
 /// One store's budget, for one load of its ledger.
@@ -100,7 +87,6 @@ pub struct DiskBudget {
     is_cramped_for_a_state: bool,
     /// Since when the budget has been spent.
     spent_since: Option<Millis>,
-    refused: Option<Refused>,
 }
 
 impl DiskBudget {
@@ -112,8 +98,16 @@ impl DiskBudget {
             awaits_vault: false,
             is_cramped_for_a_state: false,
             spent_since: None,
-            refused: None,
         }
+    }
+
+    /// The least that a real network may have. It holds its own voting reserve, and beside that two states of so many
+    /// `accounts` and the log of a validator that has missed checkpoints and is downloading one.
+    pub fn least(parameters: &Parameters, accounts: u64) -> u64 {
+        let log = (parameters.checkpoint_bytes / 100).saturating_mul(DOWNLOAD_AT_LOG_PERCENT + 100);
+        let needed = log.saturating_add(2 * ACCOUNT_BYTES * accounts);
+        // Votes stop at fifteen sixteenths of the ordinary part.
+        LARGE_BUDGET.max((needed / (15 * 15)).saturating_mul(16 * 16))
     }
 
     /// What an operator's `budget` leaves for ordinary use. A large one keeps a sixteenth back, as its voting reserve.
@@ -144,7 +138,7 @@ impl DiskBudget {
         demand: &DiskDemand,
     ) -> DiskVerdict {
         let available = usage.available;
-        let needed = usage.needed() + self.refused_bytes(now, demand);
+        let needed = usage.needed();
         let mut pressure = pressure_within(ordinary_limit(budget, available), needed);
 
         self.spent_since =
@@ -155,10 +149,6 @@ impl DiskBudget {
             pressure = pressure_within(available, needed).max(DiskPressure::OverBudget);
         }
 
-        let limit = match pressure {
-            DiskPressure::OverBudget => available,
-            _ => budget.min(available),
-        };
         let levels = (pressure, voting_reserve(needed, budget, available));
         let awaits_vault = pressure == DiskPressure::Full && demand.is_vault_behind;
         let state = ACCOUNT_BYTES * usage.accounts;
@@ -167,25 +157,7 @@ impl DiskBudget {
             is_cramped_for_a_state: change(&mut self.is_cramped_for_a_state, is_cramped),
             change: change(&mut self.levels, levels),
             awaits_vault: change(&mut self.awaits_vault, awaits_vault),
-            room: limit.saturating_sub(usage.needed()),
         }
-    }
-
-    /// The room that an entry is waiting for. It counts until a checkpoint has come, since otherwise none might be asked for,
-    /// or for longer than any wait to go over budget.
-    fn refused_bytes(&mut self, now: Millis, demand: &DiskDemand) -> u64 {
-        let lasts = self.turn * (TURNS_FOR_A_DOWNLOAD + 1);
-        (self.refused).take_if(|old| old.keep_from != demand.keep_from || now > old.at + lasts);
-        let bytes = demand.refused.max(self.refused.map_or(0, |old| old.bytes));
-        if demand.refused > 0 {
-            let (at, keep_from) = (now, demand.keep_from);
-            self.refused = Some(Refused {
-                bytes,
-                at,
-                keep_from,
-            });
-        }
-        bytes
     }
 }
 

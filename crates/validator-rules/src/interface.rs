@@ -42,9 +42,6 @@ pub enum Input {
     Pruned(u64),
     /// What cannot be pruned now leaves this much of the disk, and this much for votes that payments wait for.
     DiskPressure(DiskPressure, VotingReserve),
-    /// The log may grow by no more than this for the next input. What does not fit is refused, and
-    /// [named](super::Validator::wanted_room). A driver whose budget is far from spent need never send this.
-    Room(u64),
     /// Whether the disk is full, and a vault has yet to copy what the last checkpoint freed. Another would only take room,
     /// so none is built or fetched meanwhile. A driver with no vault need never send this.
     AwaitingVault(bool),

@@ -15,7 +15,7 @@
 //! | `follow` | Follows every peer's feed, and trusts none (P9). |
 //! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
-//! | `jobs`, `room`, `budget`, `fetching`, `standing` | Work for other threads. What fits in the log. The disk's policy, which a driver applies to what it measures. Whom to ask for what. Whether it votes. |
+//! | `jobs`, `budget`, `fetching`, `standing` | Work for other threads. The disk's policy, which a driver applies to what it measures. Whom to ask for what. Whether it votes. |
 //! | `replica` | Holds the safety core, and the indexes that must stay in step with it. |
 //! | `caller`, `disk`, `event`, `memory`, `tuning`, `weight`, `witness` | Plain types, estimates of their size, every timeout and cap, and what shows that a disk is whole. |
 
@@ -40,7 +40,6 @@ mod rejoin;
 mod replica;
 mod requests;
 mod restore;
-mod room;
 mod roster;
 mod serve;
 mod standing;
@@ -133,7 +132,6 @@ pub struct Validator {
     follows_break: bool,
     checkpoints: Checkpoints,
     rostering: roster::Rostering,
-    room: room::Room,
     voting_peers: standing::VotingPeers,
 }
 
@@ -143,7 +141,6 @@ impl Machine for Validator {
         let had_lineups = self.replica.safety().has_lineups();
 
         match self.seated(input) {
-            Input::Room(bytes) => self.room.set(bytes),
             Input::Request(caller, ask)
                 if self.net.is_full_for(caller.source) && !self.is_for_roll_calls(&ask.request) => {
             }
@@ -234,7 +231,6 @@ impl Validator {
             follows_break,
             checkpoints: Checkpoints::default(),
             rostering: roster::Rostering::default(),
-            room: room::Room::default(),
             voting_peers: standing::VotingPeers::new(replica.now().steady),
             net,
             replica,
@@ -318,7 +314,7 @@ impl Validator {
 
         let is_rejoin_stalled = self.rejoin.is_stalled(replica) || self.joining.is_stalled(replica);
         self.checkpoints
-            .tick_download(replica, net, follower, &self.room, is_rejoin_stalled);
+            .tick_download(replica, net, follower, is_rejoin_stalled);
         if replica.is_voting() {
             self.checkpoints.tick_private(replica, net, follower);
         }
@@ -348,18 +344,14 @@ impl Validator {
             }
             Reply::Page(page) => follower.on_page(replica, peer, id, *page),
             Reply::Entries(_) | Reply::SharedEntries(_) if !follower.awaits(peer, id) => {}
-            Reply::Entries(mut entries) | Reply::SharedEntries(mut entries) => {
-                // The rest is asked for again, as if the peer had sent no more.
-                entries.truncate(self.room.admits_first(replica, &entries));
+            Reply::Entries(entries) | Reply::SharedEntries(entries) => {
                 let policy = checkpoints.fetch_policy(replica);
                 if follower.on_entries(replica, &policy, peer, id, entries) {
                     let policy = checkpoints.fetch_policy(replica);
                     follower.fetch_lacking(replica, net, &policy);
                 }
             }
-            Reply::Export(page) => {
-                checkpoints.on_export(replica, net, &mut self.room, peer, id, page)
-            }
+            Reply::Export(page) => checkpoints.on_export(replica, net, peer, id, page),
             Reply::Tenures(tenures) if self.telling.awaits(peer, id) => {
                 self.telling.on_answer(replica, peer, Ok(tenures))
             }
@@ -510,11 +502,6 @@ impl Validator {
             |&peer: &_| self.net.reaches(peer, now) && self.voting_peers.may_vote(peer, now);
         self.replica.others().filter(is_able).count() < self.replica.network().quorum()
             || self.replica.is_voting_reserve_wanted()
-    }
-
-    /// How many bytes it has refused an entry for lack of, since the last [`Input::Room`]. A driver must count them as spent.
-    pub fn wanted_room(&self) -> Option<u64> {
-        self.room.wanted()
     }
 
     /// It turns down batches that were issued at this time of day or before. A driver may say that itself too.

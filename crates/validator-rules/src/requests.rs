@@ -1,7 +1,7 @@
 //! Who may ask a validator what, and which component answers.
 
 use crate::{
-    Event, Job, Source, Standing, Validator,
+    Job, Source, Standing, Validator,
     caller::Return,
     jobs::Lookup,
     lives,
@@ -121,7 +121,6 @@ impl Validator {
         match request {
             // Paying.
             Request::Vote(signed) => {
-                self.room.check_vote(replica)?;
                 let (vote, refusals) = replica.vote(&signed, to.source)?;
                 self.reads.on_voted(replica, to.source, &signed.batch);
                 if let Some(collector) = peer {
@@ -139,15 +138,9 @@ impl Validator {
                 if let Some(collector) = peer {
                     self.finisher.on_certificate(collector, &certificate.header);
                 }
-                match self.room.admits_certificate(replica, &certificate) {
-                    true => replica.on_certificate(payer, certificate),
-                    false => replica.count(Event::Shed),
-                }
+                replica.on_certificate(payer, certificate);
             }
             Request::Deliver(entry) => {
-                if !self.room.admits(replica, &entry) {
-                    return Err(RequestError::Busy);
-                }
                 let delivery = replica.deliver(payer, entry)?;
                 net.reply(replica, to, Reply::Delivered(delivery));
             }

@@ -31,7 +31,8 @@ pub mod budget {
     /// What an account takes in a state, once its counters have grown.
     pub const ACCOUNT_BYTES: u64 = 44;
 
-    /// A budget that is so large can spare its own voting reserve. A smaller one's would be too small to finish what is open.
+    /// The least budget of a real network. It can spare its own voting reserve, where a smaller one's would be too small to
+    /// finish what is open.
     pub const LARGE_BUDGET: u64 = 16 << 30;
 
     /// A private snapshot's state may take one part in so many of the room that is left, and its locks of the log that it

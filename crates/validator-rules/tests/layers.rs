@@ -8,7 +8,7 @@ const LAYERS: &[&[&str]] = &[
         "caller", "disk", "event", "memory", "tuning", "weight", "witness",
     ],
     &["replica"],
-    &["jobs", "room", "budget", "fetching", "standing"],
+    &["jobs", "budget", "fetching", "standing"],
     &["interface"],
     &["net"],
     &["follow"],

@@ -344,6 +344,41 @@ fn choose_for_receipts(cluster: &Cluster, vault: Option<&str>, archive: bool) {
     config.save(&cluster.path(0, "validator.toml")).unwrap();
 }
 
+/// K12 and Z12.
+#[tokio::test]
+async fn a_real_network_refuses_a_budget_that_is_too_small_at_a_start_and_at_a_reload() {
+    let mut cluster = Cluster::new().await;
+    make_real(&mut cluster);
+    cluster.name_anchor(0, Some("none"));
+    choose_for_receipts(&cluster, Some("none"), false);
+    let set_budget = |cluster: &Cluster, mib: u32| {
+        let mut config = cluster.config(0);
+        config.disk_budget_mib = mib.try_into().unwrap();
+        config.save(&cluster.path(0, "validator.toml")).unwrap();
+    };
+    set_budget(&cluster, 16_383);
+    cluster.refuses(0, "init", "set it to 16384 or more");
+    cluster.refuses(0, "validator", "set it to 16384 or more");
+    assert!(!cluster.path(0, "store").exists());
+
+    set_budget(&cluster, 16_384);
+    cluster.start(0, "");
+    cluster.status(0).await;
+    set_budget(&cluster, 1);
+    cluster.signal(0, rustix::process::Signal::HUP);
+    let is_refused = async || {
+        cluster
+            .log(0)
+            .contains("old values stay: disk_budget_mib")
+            .then_some(())
+    };
+    eventually("a refusal", is_refused).await;
+    assert_eq!(
+        cluster.metric(0, "disk_budget_bytes").await,
+        (16u64 << 30) as f64
+    );
+}
+
 /// K3.
 #[tokio::test]
 async fn on_a_real_network_the_settings_must_say_what_becomes_of_receipts() {

@@ -40,7 +40,7 @@ fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -
         links,
         load: 0,
         machine: Box::new(restore.finish(hub.now())),
-        writer: Writer::start(log, witness, storage.clone(), pruner.told()),
+        writer: Writer::start(log, witness, storage.clone()),
         anchor: None,
         jobs: Jobs::start(storage.clone()),
         pruner,

@@ -5,7 +5,7 @@ use super::{
     *,
 };
 use lantern_protocol::{
-    Certificate, Entry, Listing, MAX_RUN, Shortfall, SignedBatch, Vote, encode,
+    Certificate, Entry, Listing, MAX_RUN, Shortfall, Vote, encode,
     wire::{Delivery, Reply, Request},
 };
 use lantern_validator_rules::{Effect, Input, Machine, Record, Time, Validator};
@@ -173,25 +173,6 @@ fn has_all_parts(cluster: &Cluster) -> bool {
     cluster.account(1, ALICE).next == MAX_RUN as u64 - 1
 }
 
-/// Bug Z17. A part with no news needs no room, and is not logged. So the next is logged with the whole batch.
-#[test]
-fn a_part_with_no_news_makes_no_room_for_its_batch() {
-    let mut cluster = founded(1 << 30);
-    deliver_parts(&mut cluster, 2);
-    settle_apart(&mut cluster, MAX_RUN - 2);
-
-    let before = cluster.needed_bytes(1);
-    cluster.leave_room(1, 10_000);
-    let sent = follow_blindly(&mut cluster);
-    cluster.run(3_000);
-    assert!(sent.load(Relaxed) >= 2);
-    let logged = cluster.needed_bytes(1) - before;
-    assert!(logged <= 10_000, "it logged {logged} bytes");
-
-    cluster.leave_room(1, u64::MAX);
-    assert!(cluster.run_until(20_000, has_all_parts));
-}
-
 /// An answer is cut short once 8 MiB of it held no news. What follows must still come.
 #[test]
 fn news_behind_many_parts_with_none_is_still_fetched() {
@@ -236,9 +217,9 @@ impl Machine for Repeats {
     }
 }
 
-/// Bug Z180. A driver counts a refused entry as logged. This one fits, and its copies take no room, since none is logged.
+/// Bug Z180.
 #[test]
-fn entries_that_nobody_asked_for_do_not_make_a_disk_seem_full() {
+fn entries_that_nobody_asked_for_are_not_logged() {
     let mut cluster = founded(1 << 30);
     let payment = cluster.founding.transfer(BOB, 0, BOB, 1);
     let signed = cluster.batch(&[payment]);
@@ -253,66 +234,9 @@ fn entries_that_nobody_asked_for_do_not_make_a_disk_seem_full() {
     cluster.mend(0, 1);
 
     let before = cluster.needed_bytes(1);
-    cluster.leave_room(1, 10_000);
     cluster.run(3_000);
     assert_eq!(cluster.needed_bytes(1), before);
-    assert_eq!(cluster.validator(1).wanted_room(), None);
 
-    // The room is all still there.
     let delivery = cluster.ask(1, Request::Deliver(entry));
     assert!(delivery == Some(Reply::Delivered(Delivery::Settled)));
-}
-
-/// Has validator 1 vote on a long batch that takes no new lock, and so is not logged. Only Bob's transfer is unsettled.
-fn voted_but_not_logged(cluster: &mut Cluster) -> (SignedBatch, Certificate) {
-    settle_apart(cluster, 1_000);
-    let founding = cluster.founding.clone();
-    let pay = |sequence| founding.transfer(ALICE, sequence, ALICE, 1);
-    let unsettled = founding.transfer(BOB, 0, BOB, 1);
-    let mut transfers: Vec<_> = (0..1_000).map(pay).chain([unsettled]).collect();
-    transfers.sort_by_key(|signed| signed.transfer.slot());
-    let signed = cluster.batch(&transfers);
-    let last = cluster.batch(&[unsettled]);
-    cluster.vote(1, &last).unwrap();
-
-    let before = cluster.needed_bytes(1);
-    cluster.vote(1, &signed).unwrap();
-    assert!(cluster.needed_bytes(1) - before < 1_000);
-    let header = signed.batch.header();
-    let votes = [0, 1, 2].map(|id| founding.blind_vote(id, &header)).into();
-    (signed, Certificate { header, votes })
-}
-
-/// Checks that `request` does not take validator 1 beyond its room, and that it settles once there is enough.
-fn waits_for_room(cluster: &mut Cluster, request: Request) {
-    let before = cluster.needed_bytes(1);
-    cluster.leave_room(1, 10_000);
-    cluster.tell(cluster.client(), [1], request.clone());
-    cluster.run(100);
-    let logged = cluster.needed_bytes(1) - before;
-    assert!(logged <= 10_000, "it logged {logged} bytes");
-    assert!(cluster.validator(1).wanted_room() > Some(10_000));
-
-    cluster.leave_room(1, 200_000);
-    cluster.tell(cluster.client(), [1], request);
-    cluster.run(100);
-    assert_eq!(cluster.account(1, BOB).next, 1);
-}
-
-/// Bug Z181.
-#[test]
-fn a_certificate_is_weighed_with_a_batch_that_its_vote_did_not_log() {
-    let mut cluster = founded(1 << 30);
-    let (_, certificate) = voted_but_not_logged(&mut cluster);
-    waits_for_room(&mut cluster, Request::Certify(certificate));
-}
-
-#[test]
-fn a_receipt_is_weighed_with_a_batch_that_its_vote_did_not_log() {
-    let mut cluster = founded(1 << 30);
-    let (signed, certificate) = voted_but_not_logged(&mut cluster);
-    let bobs = cluster.founding.transfer(BOB, 0, BOB, 1).transfer;
-    let leaf = (signed.batch.transfers().iter()).position(|transfer| *transfer == bobs);
-    let receipt = Cluster::receipt(&signed, leaf.unwrap(), &certificate);
-    waits_for_room(&mut cluster, Request::Deliver(receipt.into()));
 }

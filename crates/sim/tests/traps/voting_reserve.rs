@@ -82,14 +82,3 @@ fn a_large_budget_holds_its_own_voting_reserve() {
     assert!(rounds >= 12, "payments stopped after {rounds}");
     assert!(cluster.needed_bytes(0) * SCALE <= LARGE);
 }
-
-/// Z12 is open for a budget that is too small to spare any.
-#[test]
-#[should_panic(expected = "votes took a store over its budget")]
-fn votes_from_the_voting_reserve_keep_within_the_budget() {
-    let needed = pay_on_without_a_checkpoint(12);
-    assert!(
-        needed <= BUDGET,
-        "votes took a store over its budget: {needed}"
-    );
-}

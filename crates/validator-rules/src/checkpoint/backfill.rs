@@ -14,7 +14,6 @@ use crate::{
     follow::Follower,
     net::Net,
     replica::Replica,
-    room::Room,
     tuning::checkpoint::{
         BACKFILL_PER_MILLI, FIRST_TRY, LONGEST_BACKFILL, LONGEST_HOLD_BACK, LONGEST_TURN,
     },
@@ -175,7 +174,6 @@ impl Backfill {
         &mut self,
         replica: &mut Replica,
         net: &mut Net,
-        room: &mut Room,
         peer: ValidatorId,
         id: u64,
         page: Export,
@@ -201,7 +199,7 @@ impl Backfill {
 
         let mut found = 0;
         for entry in page.entries {
-            if replica.disk_pressure() == DiskPressure::Full || !room.admits(replica, &entry) {
+            if replica.disk_pressure() == DiskPressure::Full {
                 // That is not the peer's fault, so it is asked for this page again.
                 if let Some(turn) = turn {
                     round.peers.push_back(turn.source);

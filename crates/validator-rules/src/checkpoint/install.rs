@@ -20,7 +20,6 @@ use crate::{
     jobs::{Job, Reconciled, Reconciler, Stored},
     net::Net,
     replica::Replica,
-    room::Room,
     tuning::checkpoint::{
         ACCOUNT_BYTES, DOWNLOAD_AT_LOG_PERCENT, FAR_BEHIND_LOG_PERCENT, TURNS_BEFORE_DOWNLOAD,
     },
@@ -68,7 +67,6 @@ impl Checkpoints {
         replica: &mut Replica,
         net: &mut Net,
         follower: &Follower,
-        room: &Room,
         is_rejoin_stalled: bool,
     ) {
         if (self.download.as_ref()).is_some_and(|download| !download.is_backed()) {
@@ -90,8 +88,7 @@ impl Checkpoints {
         if has_room
             && !self.awaits_vault
             && !self.is_bound_to_install()
-            && let Some(download) =
-                self.next_download(replica, net, follower, room, is_rejoin_stalled)
+            && let Some(download) = self.next_download(replica, net, follower, is_rejoin_stalled)
         {
             self.download = Some(download);
             self.candidate = None;
@@ -118,13 +115,12 @@ impl Checkpoints {
         &mut self,
         replica: &mut Replica,
         net: &mut Net,
-        room: &mut Room,
         peer: ValidatorId,
         id: u64,
         page: Export,
     ) {
         if let Some(backfill) = &mut self.backfill {
-            backfill.on_export(replica, net, room, peer, id, page);
+            backfill.on_export(replica, net, peer, id, page);
         }
     }
 
@@ -134,13 +130,11 @@ impl Checkpoints {
         replica: &Replica,
         net: &Net,
         follower: &Follower,
-        room: &Room,
         is_rejoin_stalled: bool,
     ) -> Option<Download> {
         // A cut comes first, unless we cannot hope to catch up with it.
         let is_wanted = |checkpoint: &Checkpoint| {
-            let reason =
-                self.install_reason(replica, net, follower, checkpoint, room, is_rejoin_stalled);
+            let reason = self.install_reason(replica, net, follower, checkpoint, is_rejoin_stalled);
             reason.is_some_and(|reason| {
                 self.schedule.awaited.is_none()
                     || reason == InstallReason::FarBehind
@@ -167,7 +161,6 @@ impl Checkpoints {
         net: &Net,
         follower: &Follower,
         checkpoint: &Checkpoint,
-        room: &Room,
         is_rejoin_stalled: bool,
     ) -> Option<InstallReason> {
         let now = replica.now();
@@ -202,7 +195,7 @@ impl Checkpoints {
         let ours = replica
             .snapshot()
             .map(|it| WallTime(it.checkpoint.claim.time));
-        let can_wait = room.has(growth)
+        let can_wait = replica.disk_pressure() == DiskPressure::Normal
             && ours.is_some_and(|ours| now.wall < ours + timing.turn * TURNS_BEFORE_DOWNLOAD);
         if is_missed && !can_wait && growth > log_share(replica, DOWNLOAD_AT_LOG_PERCENT) {
             return Some(InstallReason::LogTooLarge);

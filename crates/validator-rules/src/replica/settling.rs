@@ -61,13 +61,6 @@ impl Replica {
         }
     }
 
-    /// The entry that `certificate` would be logged as, if we have its batch and the log does not.
-    pub fn with_unlogged_batch(&self, certificate: &Certificate) -> Option<Entry> {
-        let seen = self.batches.get(&certificate.header)?;
-        let is_logged = self.is_logged(&certificate.header);
-        (!is_logged).then(|| Entry::Batch(seen.batch.clone(), certificate.clone()))
-    }
-
     /// Whether a certificate for this batch would be logged without it.
     pub(super) fn is_logged(&self, header: &Header) -> bool {
         self.batches
