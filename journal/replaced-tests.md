@@ -1986,3 +1986,14 @@ Every mock of the Rust and TypeScript SDKs now thaws, and the clients have no br
 | The two tests in `cli/tests/credits.rs` that state an opening balance | They add `trusting_opening`, since their networks have no indexer. Without it they now get a gap, so **this is a narrower promise** ([U17](bugs/U17-a-sum-that-is-too-large.md)) |
 | Z3404's expected failure, "an order is paid once, unless…" and "is cancelled, though the first half…" | The first passes. Each now has a marker before its payment with `again` |
 | K11's lost tests | Restored in part: see [its page](bugs/K11-a-false-gap.md#where-it-stands) |
+
+## The room in bytes is gone
+
+A real network now refuses a small disk budget, and [the rules that served only those](decisions/outlasting.md#small-budgets) are deleted. No limit, seed or workload changed in a test that stays. Nobody else has checked this model's own change.
+
+| Test | Why it went | What replaces it |
+|---|---|---|
+| `traps/room.rs`, three in `traps/parts.rs`, two in `room.rs`, and `old_records_go_before_a_burst…` | They tested the deleted rules | `a_real_network_refuses_a_budget_that_is_too_small…` |
+| `a_burst_does_not_take_a_small_store_over_its_budget`, and the expected failures `a_vote_on_one_large_batch…` and `votes_from_the_voting_reserve_keep_within_the_budget` | They held a budget of 1 MiB or less to a promise that only real networks now get | The same, and `a_large_budget_holds_its_own_voting_reserve` |
+| `a_burst_that_a_validator_short_of_room_has_fetched…` | The same, in one assertion | The rest of it: the validator goes on once it is needed |
+| `an_archive_exports_no_more_than_it_has_room_for…`, `entries_that_nobody_asked_for…` and `a_full_disk_takes_a_claim…` | A case, an assertion and a line of set-up set the room in bytes | The rest of each |

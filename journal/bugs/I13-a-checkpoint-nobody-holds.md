@@ -1,6 +1,6 @@
 # I13: One liar stops `lantern audit`, and an indexer's repair
 
-> 2027-01-02, `1fad841`. **Partly fixed.**
+> 2027-01-02, `1fad841`. **Fixed.**
 
 ## How it showed
 
@@ -33,3 +33,8 @@ The indexer now drops a state that only liars may hold as soon as more than `f` 
 That older test also timed out now and then, [through a fault of its own](../replaced-tests.md#the-audits-test-pays-again-after-an-empty-checkpoint).
 
 A second reviewer read the two changes that the first attack led to, in the indexer and in `lantern audit`, and ran their tests again. Nothing was found.
+
+## The rest
+
+Once no more than `f` sources are left, they must send a blob a second, and may fall 128 s behind that. So a state of 40 million accounts can keep the command waiting for 23 minutes, and not for 6 hours. It then tries the next checkpoint, or says to try again.
+That costs an auditor with under 10 Mbit/s a checkpoint that so few hold. The expected failure is now a plain test, and `more_than_f_holders_may_take_their_time` shows that others are not hurried.

@@ -1,6 +1,6 @@
 # K12: A store went 31% over its budget
 
-> 2027-01-02, `848d9f4`. **Partly fixed.**
+> 2027-01-02, `848d9f4`. **Fixed.**
 
 ## How it showed
 
@@ -14,7 +14,7 @@ So can the answers to fetches that were under way when the disk filled.
 ## The fix
 
 - What waits for a sync counts towards the budget before it is written, so a stalled disk hides nothing.
-- Each look sets a ceiling, and near it the rules are told their [room in bytes](../../crates/validator-rules/src/room.rs) before each message. They refuse a delivered or fetched entry that does not fit, and any vote once the room is gone.
+- Each look sets a ceiling, and near it the rules are told their room in bytes before each message. They refuse a delivered or fetched entry that does not fit, and any vote once the room is gone.
   A refused entry counts as if it had been logged, so the validator asks for a checkpoint, or goes beyond its budget if the others need it, just as before.
 - If much has come since the last look, the log's thread prunes old records before it writes.
 
@@ -55,3 +55,8 @@ By reading, any other refused entry makes a validator full at most its own size 
 **What a user can do.** Use a budget of gigabytes, on a file system that is a seventh larger.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the largest batch and the least budget are both our choices, so a start could refuse such a budget, and larger ones have no proof.
+
+## Closed by refusing small budgets
+
+A real network now refuses a budget of under 16 GiB, where the margin is 480 MiB. So the room in bytes and the log thread's pruning, which served only smaller ones, are deleted: see [Outlasting](../decisions/outlasting.md#small-budgets).
+A test network may still have any budget, and a burst can pass a tiny one. `a_real_network_refuses_a_budget_that_is_too_small…` tests the refusal.

@@ -43,7 +43,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [K9](K9-frozen-accounts-fill-disks.md) | 3 | Frozen accounts fill the disks, and nobody votes again | Open |
 | [J5](J5-default-budget.md) | 3 | Liars' own wasted turns outlast the default disk budget | Fixed |
 | [J6](J6-tiny-tls-records.md) | 3 | Peers' TLS work is charged to nobody | Fixed |
-| [K12](K12-burst-over-budget.md) | 3 | A store went 31% over its budget | Partly fixed |
+| [K12](K12-burst-over-budget.md) | 3 | A store went 31% over its budget | Fixed |
 | [G5](G5-memory-over-http2.md) | 1 | One anonymous address exhausted a gateway's memory over HTTP/2 | Fixed |
 | [G6](G6-forged-transfers-piled-up.md) | 1 | Forged transfers piled up without limit | Fixed |
 | [G7](G7-a-frame-decoded-to-gigabytes.md) | 1 | One frame from each liar decoded to gigabytes | Fixed |
@@ -120,7 +120,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [I12](I12-complete-on-an-undecided-read.md) | 2 | A lying indexer hides a payment, and `history` says complete | Fixed |
 | [I11](I11-cursor-after-a-clock-error.md) | 2 | After a clock error and a restore, a cursor misses payments | Fixed |
 | [I10](I10-statement-breaks-off.md) | 2 | Behind a default nginx, a statement that breaks off looks whole | Fixed |
-| [I13](I13-a-checkpoint-nobody-holds.md) | 2 | One liar stops `lantern audit`, and an indexer's repair | Partly fixed |
+| [I13](I13-a-checkpoint-nobody-holds.md) | 2 | One liar stops `lantern audit`, and an indexer's repair | Fixed |
 | [I14](I14-no-alert-when-cut-off.md) | 3 | No alert fires while an indexer is cut off | Fixed |
 | [I15](I15-export-dropped-and-status-aborts.md) | 3 | An export is dropped if the archive recovers, and `status` aborts without certificates | Fixed |
 | [J16](J16-simulator-missed-the-faults.md) | 2 | The simulator left out the faults behind the worst bugs | Fixed |

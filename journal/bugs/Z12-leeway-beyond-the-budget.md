@@ -49,3 +49,7 @@ An independent reviewer read the real pruner beside the simulator's, and the def
 **What is left.** With a disk budget of under 16 GiB, a full validator that payments need votes beyond it after 15 s without a checkpoint, up to twice the budget. With any budget, one that a checkpoint needs settles beyond it.
 
 **What a user can do.** Keep the default budget. To hold a store to a size, give it a file system of that size.
+
+## Since small budgets are refused
+
+A real network now refuses a budget of under 16 GiB, so no vote there goes beyond one. A validator that a checkpoint needs still settles beyond it, and that is all that is open.

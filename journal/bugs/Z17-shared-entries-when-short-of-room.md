@@ -12,7 +12,7 @@ A liar could also have a validator that is short of room go over one batch 1,024
 ## The cause
 
 Only the first entry of a batch was weighed with that batch. But one with no news needs no room, and is not logged, so the batch came in with the next.
-To see that an entry has no news takes a pass over its batch. An answer is cut short after 8 MiB of those, but [the room](../../crates/validator-rules/src/room.rs) was weighed before that.
+To see that an entry has no news takes a pass over its batch. An answer is cut short after 8 MiB of those, but the room was weighed before that.
 
 ## The fix
 

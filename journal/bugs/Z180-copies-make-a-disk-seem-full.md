@@ -11,7 +11,7 @@ That matters with a budget of a few MiB. Such entries never reached the log, so 
 
 ## The cause
 
-An answer was weighed against [the room](../../crates/validator-rules/src/room.rs) before anything looked at whether it was asked for. Copies, and entries with no news, took room that they never used.
+An answer was weighed against the room before anything looked at whether it was asked for. Copies, and entries with no news, took room that they never used.
 
 ## The fix
 

@@ -9,7 +9,7 @@ By reading, a sender could prepare hundreds of such batches, and send their cert
 
 ## The cause
 
-A vote that takes few new locks logs only those, and keeps its batch in memory. The batch is then logged with its certificate, or with any receipt from it. But [the room](../../crates/validator-rules/src/room.rs) weighed a receipt by its own size, and a certificate not at all.
+A vote that takes few new locks logs only those, and keeps its batch in memory. The batch is then logged with its certificate, or with any receipt from it. But the room weighed a receipt by its own size, and a certificate not at all.
 
 ## The fix
 

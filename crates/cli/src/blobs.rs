@@ -3,11 +3,14 @@
 //! Each validator is asked for one blob at a time, and more than `f` are asked at once, so stalling ones cannot take every
 //! place. Blobs are handed on in order, so only a window of them is fetched ahead. When all of that window has been asked
 //! for, the missing blobs are asked of other validators too. So nothing ever waits for a staller to time out.
+//!
+//! Once no more than `f` are left, all may be liars that send each blob at the last moment. They must then keep a pace.
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt as _, future::LocalBoxFuture, stream::FuturesUnordered};
 use lantern_protocol::Digest;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
+use tokio::time::Instant;
 
 /// How many blobs are asked for at once, beyond the `f` that may never come.
 const USEFUL_AT_ONCE: usize = 16;
@@ -15,9 +18,12 @@ const USEFUL_AT_ONCE: usize = 16;
 /// How many blobs may be fetched ahead of the one that is needed next. Each is a little over a megabyte.
 const WINDOW: usize = 128;
 
+/// The pace is a blob in each second, or about 10 Mbit/s. They may fall behind it by a window.
+const PER_BLOB: Duration = Duration::from_secs(1);
+
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "no validator sent the blob {0}; a newer checkpoint may have replaced this one, so try again"
+    "no validator sent the blob {0} in time; a newer checkpoint may have replaced this one, so try again"
 )]
 pub struct Missing(Digest);
 
@@ -28,7 +34,7 @@ pub trait Source {
 }
 
 pub struct Download<'a, S> {
-    at_once: usize,
+    faulty: usize,
     /// A source that fails to send a blob does not come back here, and so is not asked again.
     idle: VecDeque<S>,
     asking: FuturesUnordered<LocalBoxFuture<'a, Answer<S>>>,
@@ -50,7 +56,7 @@ struct Wanted {
 impl<'a, S: Source + 'a> Download<'a, S> {
     pub fn new(sources: Vec<S>, faulty: usize) -> Self {
         Self {
-            at_once: faulty + USEFUL_AT_ONCE,
+            faulty,
             idle: sources.into(),
             asking: FuturesUnordered::new(),
         }
@@ -69,8 +75,10 @@ impl<'a, S: Source + 'a> Download<'a, S> {
         });
         let mut window: VecDeque<_> = wanted.by_ref().take(WINDOW).collect();
 
+        let mut due = Instant::now();
         while let Some(first) = window.front_mut() {
             if let Some(bytes) = first.bytes.take() {
+                due += PER_BLOB;
                 take(bytes)?;
                 window.pop_front();
                 window.extend(wanted.next());
@@ -78,6 +86,11 @@ impl<'a, S: Source + 'a> Download<'a, S> {
             }
 
             let needed = first.name;
+            if self.idle.len() + self.asking.len() > self.faulty {
+                due = Instant::now();
+            } else if due.elapsed() > PER_BLOB * WINDOW as u32 {
+                bail!(Missing(needed));
+            }
             self.ask(&mut window);
             let Some(answer) = self.asking.next().await else {
                 bail!(Missing(needed));
@@ -89,7 +102,7 @@ impl<'a, S: Source + 'a> Download<'a, S> {
 
     /// Fills the free places, each with the earliest of the missing blobs that the fewest sources are being asked for.
     fn ask(&mut self, window: &mut VecDeque<Wanted>) {
-        while self.asking.len() < self.at_once
+        while self.asking.len() < self.faulty + USEFUL_AT_ONCE
             && let missing = window.iter_mut().filter(|wanted| wanted.bytes.is_none())
             && let Some(wanted) = missing.min_by_key(|wanted| wanted.askers)
             && let Some(mut source) = self.idle.pop_front()
@@ -126,7 +139,6 @@ impl<'a, S: Source + 'a> Download<'a, S> {
 mod tests {
     use super::*;
     use futures_util::FutureExt as _;
-    use std::time::Duration;
 
     #[derive(Clone, Copy)]
     enum Fake {
@@ -176,13 +188,20 @@ mod tests {
         assert!(taken.unwrap().unwrap().into_iter().eq(blobs()));
     }
 
-    /// What is left of I13. Either outcome would do.
+    /// I13. Either outcome would do.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it still waits after an hour")]
     async fn a_liar_that_alone_holds_a_state_cannot_draw_its_download_out() {
         let sources = vec![Fake::Wrong, Fake::Wrong, Fake::Wrong, Fake::Slow];
         let ended = tokio::time::timeout(Duration::from_secs(3_600), download(sources)).await;
         assert!(ended.is_ok(), "it still waits after an hour");
+    }
+
+    /// It may be this machine's own link that is slow.
+    #[tokio::test(start_paused = true)]
+    async fn more_than_f_holders_may_take_their_time() {
+        let names = blobs().map(|blob| Digest::of(&[&blob]));
+        let mut download = Download::new(vec![Fake::Slow; 2], 1);
+        download.fetch(names, |_| Ok(())).await.unwrap();
     }
 
     #[tokio::test]

@@ -272,8 +272,11 @@ async fn a_batch_that_is_certified_in_many_parts_is_copied_once() {
         let entry = Entry::Batch(batch.clone(), Certificate { header, votes });
         cluster.deliver(3, &entry).await;
     }
-    cluster.pay(&ALL, &cluster.run(2, 0..2_000, 1)).await;
-    let is_copied = async || (bytes_under(&folder) > 3_000 * 90).then_some(());
+    // Each run closes the segment before it.
+    for run in [0..1_000, 1_000..2_000, 2_000..3_000] {
+        cluster.pay(&ALL, &cluster.run(2, run, 1)).await;
+    }
+    let is_copied = async || (bytes_under(&folder) > 2_000 * 96).then_some(());
     eventually("copying", is_copied).await;
     caught_up(&cluster).await;
     let bytes = bytes_under(&folder);

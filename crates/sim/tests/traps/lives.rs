@@ -490,7 +490,6 @@ fn a_full_disk_takes_a_claim_and_reports_its_locks() {
     cluster.loses_finishing = true;
     assert!(certify(&mut cluster, [(0, 0), (1, 1)], SHOP));
     cluster.cramp(1, DiskPressure::Full);
-    cluster.leave_room(1, 0);
     assert!(cluster.validator(1).rejects_batches().is_some());
     recovers(&mut cluster, 0);
     let is_paid = certify(&mut cluster, [(0, 0), (2, 2)], RIVAL);

@@ -144,10 +144,22 @@ impl LogReader {
 
     /// Checks that each full segment's table leads to the next segment. Records are read without it, if need be.
     pub fn check_tables(&self) -> Result<(), Error> {
-        let layout = self.layout.read();
-        layout.full.keys().try_for_each(|&first| {
-            Segment::open(&self.folder, first)?.check_ends_at(layout.around(first).end)
-        })
+        let (mut next, end) = (0, self.closed_until());
+        loop {
+            let layout = self.layout.read();
+            let indexes = layout.around(next.max(layout.held().start));
+            drop(layout);
+            if indexes.start >= end {
+                return Ok(());
+            }
+            let segment = Segment::open(&self.folder, indexes.start);
+            let outcome = segment.and_then(|it| it.check_ends_at(indexes.end));
+            // It may have been pruned meanwhile.
+            if indexes.start >= self.held().start {
+                outcome?;
+            }
+            next = indexes.end;
+        }
     }
 
     /// Where the log would start without its oldest segment, if that one is full.
