@@ -140,6 +140,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [A treasury whose database can forget](decisions/treasury.md) | Never signing twice, even after a restore or a failover. | Holds |
 | [Following every feed](decisions/indexer-following.md) | List every validator's feed, fetch each entry once, and check the result against checkpoints. | Holds |
 | [A vault for receipts](decisions/the-vault.md) | Validators copy receipts to a bucket as they go, and never wait for it. | Holds |
+| [Outlasting an attack on checkpoints](decisions/outlasting.md) | A budget that grows, a private snapshot for restarts, and no small budgets. | Holds |
 | [Telling inserts apart](decisions/telling-inserts-apart.md) | How ClickHouse shows a loss that stray rows have made up for. | Holds |
 | [167 bytes a transfer](decisions/indexer-storage.md) | What the indexer stores, and how it searches. | Holds |
 
