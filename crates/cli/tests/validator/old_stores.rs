@@ -76,3 +76,60 @@ fn damaged_rosters_keep_nobody_from_a_networks_genesis() {
             .thaws()
     );
 }
+
+const STORED: [u16; 3] = [0, 1, 2];
+
+/// A stopped network with a fixture's genesis, and a quorum's stores.
+async fn with_stored(name: &str) -> Cluster {
+    let mut cluster = Cluster::new().await;
+    cluster.reboot(&ALL);
+    let stored = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/validator")
+        .join(name);
+    let config = cluster.config(0);
+    fs::copy(
+        stored.join("genesis.json"),
+        config.network.join("genesis.json"),
+    )
+    .unwrap();
+    cluster.folder = lantern_net::NetworkFolder::load(&config.network).unwrap();
+    for id in STORED {
+        let store = cluster.path(id, "store");
+        fs::remove_dir_all(&store).unwrap();
+        let mut copy = Command::new("cp");
+        copy.arg("-R").args([stored.join(id.to_string()), store]);
+        assert!(copy.status().unwrap().success());
+    }
+    cluster
+}
+
+/// They made a checkpoint and settled 31 transfers in all. Validator 0 alone locked one more, and they were killed.
+async fn opens_whole(cluster: &mut Cluster, word: &str) {
+    for id in STORED {
+        assert!(cluster.lantern(id, word).status.success());
+    }
+    cluster.start(0, "");
+    let status = cluster.status(0).await;
+    assert!(status.checkpoint > 0);
+    assert_eq!((status.settled, status.locked), (31, 1));
+    [1, 2].into_iter().for_each(|id| cluster.start(id, ""));
+    cluster.assert_settled(&[0, 1, 2], 32).await;
+    assert!(!cluster.log(0).contains("recover"));
+}
+
+/// The real binary of 0.2.0 wrote `store-6`.
+#[tokio::test]
+async fn a_store_of_version_6_opens_whole_and_can_still_go_back() {
+    let mut cluster = with_stored("store-6").await;
+    opens_whole(&mut cluster, "trust").await;
+    assert_eq!(fs::read(cluster.path(0, "store/label")).unwrap()[0], 6);
+}
+
+/// 0.3.0 wrote `store-7`, after validators 0 and 3 had taken new lives. Its checkpoint and its batches name that lineup.
+#[tokio::test]
+async fn a_store_of_version_7_opens_whole_with_its_floors() {
+    let mut cluster = with_stored("store-7").await;
+    opens_whole(&mut cluster, "trust --alone").await;
+    cluster.pay(&[0, 1, 2], &cluster.run(3, 0..1, 1)).await;
+    assert!(cluster.lineup().life(3) > lantern_protocol::Life::ZERO);
+}
