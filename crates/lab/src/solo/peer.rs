@@ -1,7 +1,7 @@
 //! The played peers. Each has its own key, its own port and its own connection in each direction, so the
 //! real validator pays for them what it would for real ones.
 //!
-//! They answer its polls, fetches and requests for reports or the time, and they poll its feed. They hold no locks.
+//! They answer its polls, fetches, surveys and requests for the time, and they poll its feed. They hold no locks.
 
 use super::{REAL, Stage, finishing::finish};
 use crate::{
@@ -13,7 +13,8 @@ use lantern_net::{Acceptor, Connection, Frame, Link, LinkEvent, LinkLimits, Send
 use lantern_protocol::{
     Position, ValidatorId, decode,
     wire::{
-        MAX_FRAME, Page, Pushed, Reply, ReplyFrame, Report, Request, RequestError, RequestFrame,
+        LifeStage, MAX_FRAME, Page, Pushed, Reply, ReplyFrame, Request, RequestError, RequestFrame,
+        Survey,
     },
 };
 use lantern_validator_rules::{poll_interval, push_interval};
@@ -209,13 +210,14 @@ impl Peer {
         match request {
             Request::Follow { from, .. } => return Some(Reply::Page(Box::new(self.page(from)))),
             Request::Fetch(ids) => return Some(Reply::Entries(lock(&stage.feed).fetch(&ids))),
-            Request::Report { .. } => {
-                let position = lock(&stage.feed).end();
-                return Some(Reply::Report(Box::new(Report {
-                    position,
-                    held: vec![],
-                    more: false,
-                    yours: None,
+            Request::Lodge(_) => {
+                return Some(Reply::Survey(Box::new(Survey {
+                    stage: LifeStage::Voting,
+                    claim: None,
+                    position: lock(&stage.feed).end(),
+                    is_lodged: true,
+                    your_claim: None,
+                    your_end: None,
                 })));
             }
             Request::Status => return Some(Reply::Status(played_status())),
