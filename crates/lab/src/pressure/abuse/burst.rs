@@ -8,7 +8,7 @@ use crate::{
     line::lock,
     measure::unix_ms,
     testnet::{Conduct, Node},
-    wallets::{self, Wallet},
+    wallets::Wallet,
 };
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
@@ -22,7 +22,6 @@ use lantern_protocol::{
 use serde_json::{Value, json};
 use std::{
     collections::HashMap,
-    ops::Range,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -48,10 +47,8 @@ pub const STOCK: Abuse = Abuse {
 
 /// How many wallets one burst takes. Each sends a run of [`BASE_DEPTH`].
 const SENDERS: usize = 256;
-/// A stranger makes so many bursts, a second apart, each from a quarter as many.
-const FRESH_BURSTS: u64 = 4;
-/// Its batches are padded from wallets that are in no run's genesis. Honest votes refuse each, so every receipt is long.
-const UNFUNDED: Range<Wallet> = Wallet::MAX - 7_000..Wallet::MAX;
+/// A stranger makes so many bursts, a second apart.
+const FRESH_BURSTS: u64 = 5;
 /// How long before a cut a stock is put by, and how long before it that is spent.
 const PUT_BY: Millis = 20_000;
 const SPENT: Millis = 5_000;
@@ -151,9 +148,7 @@ async fn deliver(flood: &Flood, victim: ValidatorId, receipts: Vec<Entry>) -> us
 
 async fn with_fresh_transfers(flood: Arc<Flood>) -> Result<Value> {
     let wallets: Vec<_> = flood.wallets.clone().collect();
-    let sets = wallets.chunks_exact(SENDERS / 4 * FRESH_BURSTS as usize);
-    let unfunded = |&wallet: &Wallet| wallets::self_payment(&flood.scene.folder.network, wallet);
-    let padding = in_parallel(&Vec::from_iter(UNFUNDED), unfunded);
+    let sets = wallets.chunks_exact(SENDERS * FRESH_BURSTS as usize);
     let mut taken = Vec::new();
     for ((proposer, at), senders) in cuts(&flood, PUT_BY).zip(sets) {
         // A validator that had the batch would settle all of it from the first receipt.
@@ -161,12 +156,11 @@ async fn with_fresh_transfers(flood: Arc<Flood>) -> Result<Value> {
         voters.retain(|id| *id != proposer);
         voters.truncate(flood.scene.folder.network.quorum());
 
-        let (flood, voters, padding) = (&*flood, &voters, &padding);
-        let signed =
-            (senders.chunks(SENDERS / 4)).map(|senders| sign(flood, senders, BASE_DEPTH, 0));
+        let (flood, voters) = (&*flood, &voters);
+        let signed = (senders.chunks(SENDERS)).map(|senders| sign(flood, senders, BASE_DEPTH, 0));
         let bursts = signed.zip(1..).map(|(ours, nth)| async move {
             sleep_until(at - nth * 1_000).await;
-            let signed = flood.batch([&ours[..], padding].concat());
+            let signed = flood.batch(ours.clone());
             let receipts = prove(flood, &signed, voters, &[]).await;
             record(flood, &ours, !receipts.is_empty());
             deliver(flood, proposer, receipts).await
