@@ -32,6 +32,7 @@ A transfer stays unfinishable only if one of its signers withholds its vote. So 
 | A run needs a receipt if its last slot is unsettled | Its last slot may be parked, with earlier ones missing. And if all is parked, the tree would be built for nothing |
 | Meter by count | A sender can pad with **its own settled run,** which a receipt must hold too. That is 400 KB for one new transfer, so 32 entries would spoil a turn even at 4 a second. We saw this as we mended the tests that need large entries |
 | Count a peer that covered the transfer in no try | Liars could take turns to withhold. So only the last try counts. The verdict waits 3 s, for honest votes that are on their way |
+| Every signer that did not cover it is counted | **The first real run named an honest seat,** with 6 counts to the liar's 575. It lacked a run's first receipts, and refused the rest for the gap. So a try now counts against nobody if the transfer before it settled in the last 3 to 6 s. And status names no seat with under a tenth of the highest count |
 | Build the tree on a verifier | It is on the rules' thread, and charged to the caller. It was not timed |
 
 Our own first attacker failed too. One receipt settles a whole batch at a validator that has seen it, so the liar must cut its vote short in each receipt.
@@ -47,7 +48,26 @@ Our own first attacker failed too. One receipt settles a whole batch at a valida
 | One liar's stock of 2,048 receipts | | | **`!!!`** |
 | That, shunned, with `deliveries_per_s = 4` | | | `....` |
 
-Among 4 and 31, a stock and a rival that is beaten at once each count exactly the liars.
+Among 4 and 31, a stock and a rival that is beaten at once each count exactly the liars. Five planted bugs are caught.
+
+The real processes were four validators, 300 ms apart, at 500 payments a second. Each row ran once. Ours were debug builds, and shared four cores with the attacker, another run and other builds. So their latencies compare only within the last two rows, which ran side by side.
+
+| The lab's scenario | Attacked turns | Payments confirmed | p99 |
+|---|---|---|---|
+| `burst` on 0.2.0 | `..!.!` | All | 340 ms |
+| That, with batches twice as large; and with receipts of 84 KB | `.....` both. Signers were up to 3 s late in the second | All | 406; 434 ms |
+| `burst` | `......` | All | 504 ms |
+| `stock`, with the runbook after 151 s | `!!!!!`, then `.....` | All 165,000 | 664 ms |
+| `stock`, which stops after four turns | `!!!!`, then `...` | All 120,000 | 852 ms |
+| `stock` | **`!!!!`** | All | **492 ms** |
+| The same with no attack | `.....` | All | **483 ms** |
+
+Status named only the liar. Once it was shunned, nothing was fetched from it, and the victim took about 40 receipts a turn and not 2,000.
+
+**Z3601 is weaker on real processes than in the simulator,** which charges the victim nothing for a delivery. Only one run of three lost turns, and we did not trace those two. So the real runs say little of its fix.
+An earlier run of the runbook went the same way, with a p99 of 492 ms. But it failed the checker, since the attacker left more transfers in doubt than that can work out. The attacker now releases each stock after its cut.
+
+Not run: `solo`, the scenarios of faults at size, a mixed network with 0.2.0, a siege among ten or more, and the replacing of a seat.
 
 ## What is left
 
@@ -66,7 +86,9 @@ These are argued, and not tested:
 - A liar that only carries others' stock is not counted. Its only sign is the receipts that were fetched from it.
 - Several liars' feeds can bring parts of fresh batches, or padding, faster than followers page through them. That needs no withholder. In a trial among ten very slow validators, it stopped votes for 46 s of 420 until they were shunned.
 - A batch's first certificate is free. So a stranger who gets votes on several thousand batches a second, or on gigabytes a turn, may still outrun followers.
+- A liar is not counted for a transfer that settles within a few seconds of the one before it in its account.
 - An honest peer is counted if it was away or behind just when a try failed, and had signed. So a count is no proof.
+- Padding still reaches the log if it is the sender's own run, or if it makes honest votes long. The meter bounds the bytes of that, but not in a feed.
 - A flood of fresh receipts can use up a meter, and delay others' deliveries. That includes the gateways' meter, since one client may deliver 500 a second.
 - [Z10](../bugs/Z10-no-room-to-catch-up.md) remains, and an old network keeps whatever stock it has.
 
