@@ -82,7 +82,7 @@ Some worlds keep a lock's holders apart while another loses its disk. Before tha
 
 Hoarders beside full disks stop payments in both versions. In the one such seed that we read, their locks took up to 17 of a budget's 20 KB, as in [J4](../bugs/J4-cramped-seeds.md).
 
-The seeds count a seat with twins among the `f`. So [`twins.rs`](../../crates/sim/tests/twins.rs) has honest twins vote at will, beside `f` liars, on wrong clocks. Its 60 seeds certify 897 slots, none twice. With no locks adopted 27 of them fail, and with one voter fewer 18. It makes no reads.
+The seeds count a seat with twins among the `f`. So [`twins.rs`](../../crates/sim/tests/twins.rs) has honest twins vote at will, beside `f` liars, on wrong clocks, and with anchors that they drop or copy. In 400 seeds it certified 6,323 slots, none twice. Of CI's 60, 29 fail if no locks are adopted, and one if a life may change its keeper. It makes no reads.
 
 **Running the old traps under version 2 found three more bugs,** which the traps that were written for it had missed.
 

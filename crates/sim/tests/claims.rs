@@ -61,7 +61,7 @@ impl Run {
             ..Parameters::default()
         };
         let balances = vec![100; (rate + 10) * (SPAN / 1_000 + 1) as usize];
-        let mut cluster = Cluster::new(Founding::new(size, &balances, parameters).with_lineups());
+        let mut cluster = Cluster::new(Founding::new(size, &balances, parameters));
         let (liars, honest): (Vec<_>, _) = cluster
             .validators()
             .partition(|id| has_liars && id % 3 == 1);

@@ -1,7 +1,8 @@
-//! Twins with no anchor, beside `f` liars, on any clocks. The seeds count such a seat among the `f`, and here it is honest.
+//! Twins beside `f` liars, on any clocks. The seeds count a seat with twins and no anchor among the `f`, and here it is honest.
 //!
 //! Up to `f` seats each have three machines, which start on empty disks, on clones and on copies. Nobody stops one for another's
 //! sake. Links and names change all the time, and no lock is ever finished. Every process votes on whatever lineup it is shown.
+//! In odd seeds the seats have anchors, which each machine may drop, name again, or copy to another address.
 //! Only safety is owed: no slot gets two certificates. `TWIN_SEEDS` sets how many seeds run.
 
 use lantern_protocol::{
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const WALLETS: usize = 40;
 const STEPS: usize = 300;
+const THREADS: usize = 8;
 const DAY: i64 = 86_400_000;
 
 /// One of a wallet's two rivals, in one batch, and the honest seats that have voted for it.
@@ -31,6 +33,8 @@ struct World {
     flights: BTreeMap<Header, Flight>,
     /// How often a process voted while a higher life of its seat did.
     void_votes: usize,
+    /// The number of the address at which each machine finds its anchor, if seats have those.
+    addresses: Option<BTreeMap<Party, usize>>,
 }
 
 impl World {
@@ -43,7 +47,12 @@ impl World {
             ..Parameters::default()
         };
         let founding = Founding::new(size, &[100; WALLETS], parameters);
-        let mut cluster = Cluster::stopped(founding, Conditions::default(), seed).started();
+        let mut cluster = Cluster::stopped(founding, Conditions::default(), seed);
+        let addresses = (seed % 2 == 1).then(BTreeMap::new);
+        if addresses.is_some() {
+            cluster.validators().for_each(|id| cluster.anchor(id));
+        }
+        let mut cluster = cluster.started();
         cluster.loses_finishing = true;
 
         let quorum = cluster.founding.network.quorum() as ValidatorId;
@@ -63,6 +72,7 @@ impl World {
             machines,
             flights: BTreeMap::new(),
             void_votes: 0,
+            addresses,
         }
     }
 
@@ -113,6 +123,29 @@ impl World {
                     .for_each(|it| cluster.divert(it, victim));
             }
         }
+    }
+
+    /// Restarts a machine of a twinned seat with another setting for its anchor.
+    fn change_anchor(&mut self) {
+        let Some(addresses) = &mut self.addresses else {
+            return;
+        };
+        let (cluster, dice) = (&mut self.cluster, &mut self.dice);
+        let seat = &self.machines[dice.below(cluster.founding.network.faults())];
+        let victim = dice.pick(seat);
+        cluster.crash(victim);
+        match dice.below(4) {
+            0 => cluster.forget_anchor(victim),
+            // No address is used twice. A copy at the database's own is a stated limit.
+            1 if victim != seat[0] => {
+                cluster.split_anchor(victim, cluster.anchor_row(seat[0]));
+                let unused = addresses.values().max().unwrap_or(&0) + 1;
+                let former = addresses.insert(victim, unused).unwrap_or(0);
+                (former..unused).for_each(|_| cluster.rename_anchor(victim));
+            }
+            _ => cluster.name_anchor(victim),
+        }
+        cluster.start(victim);
     }
 
     fn life(&self, process: Party) -> Option<Life> {
@@ -188,6 +221,9 @@ impl World {
             if self.dice.percent(25) {
                 self.strike();
             }
+            if self.dice.percent(6) {
+                self.change_anchor();
+            }
             self.issue(step);
             let old = self.flights.values().rev().take(40);
             let old = Vec::from_iter(old.map(|it| &it.batch));
@@ -214,13 +250,21 @@ impl World {
 fn twins_that_vote_at_will_certify_no_slot_twice() {
     let seeds = std::env::var("TWIN_SEEDS").map_or(60, |it| it.parse().unwrap());
     let (mut slots, mut void_votes, mut failed) = (0, 0, Vec::new());
-    for seed in 0..seeds {
+    let play = |seed| {
         let mut world = World::new(seed);
-        let certified = world.run();
-        failed.extend(certified.values().any(|it| it.len() > 1).then_some(seed));
-        slots += certified.len() as u64;
-        void_votes += world.void_votes as u64;
-    }
+        (seed, world.run(), world.void_votes)
+    };
+    std::thread::scope(|scope| {
+        let share = move |first| Vec::from_iter((first..seeds).step_by(THREADS).map(play));
+        let threads = (0..THREADS as u64).map(|first| scope.spawn(move || share(first)));
+        for thread in Vec::from_iter(threads) {
+            for (seed, certified, void) in thread.join().unwrap() {
+                failed.extend(certified.values().any(|it| it.len() > 1).then_some(seed));
+                slots += certified.len() as u64;
+                void_votes += void as u64;
+            }
+        }
+    });
     println!("{slots} slots were certified, and replaced processes gave {void_votes} votes");
     assert_eq!(failed, [0; 0], "these seeds spent money twice");
     assert!(

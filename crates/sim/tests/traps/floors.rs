@@ -190,7 +190,7 @@ fn a_new_life_backs_no_rival_in_a_turn_that_the_old_one_signed_in() {
         checkpoint_turn_ms: LONG_TURN,
         ..Parameters::default()
     };
-    let mut cluster = Cluster::new(Founding::new(4, &[100], parameters).with_lineups());
+    let mut cluster = Cluster::new(Founding::new(4, &[100], parameters));
     cluster.corrupt(LIAR, None);
     cluster.run(LONG_TURN - cluster.time(0).wall % LONG_TURN);
     let [one, other] = [1, 2].map(|port| cluster.draft(1, port));
@@ -232,7 +232,7 @@ fn a_report_from_a_future_turn_holds_up_only_ballots_and_only_until_a_count_with
         checkpoint_turn_ms: TURN,
         ..Parameters::default()
     };
-    let mut cluster = Cluster::new(Founding::new(7, &[100, 100], parameters).with_lineups());
+    let mut cluster = Cluster::new(Founding::new(7, &[100, 100], parameters));
     cluster.wrap(LIAR, |inner| {
         Editor::wrap(inner, |reply| {
             if let Reply::LifeReport(report) = reply {

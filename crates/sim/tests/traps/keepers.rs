@@ -14,7 +14,7 @@ use lantern_validator_rules::anchor::Row;
 
 /// Anchored networks in which validator 0 is a founder, has taken a life, or voted as version 2 opened.
 fn anchored_networks() -> [Cluster; 3] {
-    let mut networks = [(); 2].map(|()| Cluster::anchored(founding_of_four().with_lineups()));
+    let mut networks = [(); 2].map(|()| Cluster::anchored(founding_of_four()));
     recovers(&mut networks[1], 0);
     let mut switched = upgraded(true);
     approve(&mut switched);
@@ -72,7 +72,7 @@ fn so_does_one_that_moves_to_an_empty_table() {
 /// The row of an earlier life is in the old log, and the start that finds it there is over before it has claimed anything.
 #[test]
 fn a_start_with_a_former_anchor_leaves_no_witness_for_an_old_disk() {
-    let mut cluster = Cluster::anchored(founding_of_four().with_lineups());
+    let mut cluster = Cluster::anchored(founding_of_four());
     cluster.run(2_000);
     cluster.crash(0);
     cluster.forget_anchor(0);
@@ -96,7 +96,7 @@ fn a_start_with_a_former_anchor_leaves_no_witness_for_an_old_disk() {
 /// Their logs no longer hold the heads in those rows. If that made them lost, nothing could admit them.
 #[test]
 fn all_can_go_back_at_once_to_anchors_that_they_dropped() {
-    let mut cluster = Cluster::anchored(founding_of_four().with_lineups());
+    let mut cluster = Cluster::anchored(founding_of_four());
     for change in [Cluster::forget_anchor, Cluster::name_anchor] {
         prune(&mut cluster, ALL, 2);
         let before = life(&cluster, 0);
@@ -113,7 +113,7 @@ fn all_can_go_back_at_once_to_anchors_that_they_dropped() {
 
 #[test]
 fn founders_whose_rows_are_empty_begin_beside_a_dark_one() {
-    let founding = founding_of_four().with_lineups();
+    let founding = founding_of_four();
     let mut cluster = Cluster::stopped(founding, Conditions::default(), 0);
     for &id in HONEST {
         cluster.set_up_anchor(id);
@@ -173,7 +173,7 @@ fn of_two_processes_on_two_primaries_one_gives_only_void_votes() {
 /// Bugs Z2270 and Z2271. The key has moved on. A standby has its first settings, whose table is empty again, and no store.
 #[test]
 fn a_standby_with_the_settings_of_a_former_anchor_voids_the_validator_it_replaces() {
-    let mut cluster = Cluster::anchored(founding_of_four().with_lineups());
+    let mut cluster = Cluster::anchored(founding_of_four());
     cluster.crash(0);
     cluster.set_up_anchor(0);
     cluster.rename_anchor(0);
@@ -204,4 +204,32 @@ fn a_store_that_was_not_voting_at_the_switch_takes_a_new_life() {
     cluster.start(0);
     all_vote_in_version_2(&mut cluster);
     assert!(life(&cluster, 0).number() > 1 << 44, "it has jumped");
+}
+
+/// Validators that are founded with anchors, and have never started.
+fn anchored_founders() -> Cluster {
+    let mut cluster = Cluster::stopped(founding_of_four(), Conditions::default(), 0);
+    cluster.validators().for_each(|id| cluster.anchor(id));
+    cluster
+}
+
+#[test]
+fn anchored_founders_begin_beside_a_dark_one_after_a_reboot() {
+    let mut cluster = anchored_founders();
+    for id in 0..3 {
+        cluster.reboot(id);
+        cluster.start(id);
+    }
+    (0..3).for_each(|id| joins(&mut cluster, id));
+    assert_eq!(life(&cluster, 0), Life::ZERO);
+}
+
+/// So the witness's word must not give it life 0 too.
+#[test]
+fn an_anchored_founder_that_first_starts_with_no_anchor_takes_a_new_life() {
+    let mut cluster = anchored_founders();
+    cluster.forget_anchor(0);
+    cluster.validators().for_each(|id| cluster.start(id));
+    joins(&mut cluster, 0);
+    assert_ne!(life(&cluster, 0), Life::ZERO);
 }

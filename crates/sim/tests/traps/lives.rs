@@ -13,7 +13,7 @@ use lantern_sim::Party;
 use lantern_validator_rules::{DiskPressure, anchor::Row};
 
 pub(super) fn of_four() -> Cluster {
-    let mut cluster = Cluster::new(founding_of_four().with_lineups());
+    let mut cluster = Cluster::new(founding_of_four());
     cluster.run(2_000);
     cluster
 }
@@ -311,8 +311,7 @@ fn a_reboot_of_all_needs_no_operator_and_no_grace() {
 /// Validator 0's disk is old, and validator 1 alone has the lock.
 #[test]
 fn a_reboot_of_all_waits_for_every_peer_and_passes_on_its_locks() {
-    let mut cluster =
-        Cluster::new(Founding::new(7, &[100, 100, 0, 0], Parameters::default()).with_lineups());
+    let mut cluster = Cluster::new(Founding::new(7, &[100, 100, 0, 0], Parameters::default()));
     cluster.run(2_000);
     let backups = [0, 2].map(|id| (id, cluster.disk(id).clone()));
     cluster.validators().for_each(|id| cluster.isolate(id));
@@ -387,7 +386,7 @@ fn a_word_about_the_disk_does_not_undo_a_takeover() {
 }
 
 fn anchored() -> Cluster {
-    let mut cluster = Cluster::anchored(founding_of_four().with_lineups());
+    let mut cluster = Cluster::anchored(founding_of_four());
     cluster.run(10_000);
     cluster
 }

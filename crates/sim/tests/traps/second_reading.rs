@@ -67,7 +67,7 @@ fn a_replaced_process_helps_to_deny_no_receipt() {
 /// and dies. It has a copy of the files, or else an empty disk. The seeds vary which of the two draws the longer step.
 fn a_takeover_during_a_claim(is_on_a_copy: bool) {
     for seed in 0..10 {
-        let founding = founding_of_four().with_lineups();
+        let founding = founding_of_four();
         let mut cluster = Cluster::stopped(founding, Conditions::default(), seed).started();
         cluster.run(2_000);
         cluster.crash(0);
@@ -112,7 +112,7 @@ fn a_closed_turn_outlives_a_reboot_beside_an_old_disk() {
         checkpoint_turn_ms: TURN,
         ..Parameters::default()
     };
-    let mut cluster = Cluster::new(Founding::new(4, &[100], parameters).with_lineups());
+    let mut cluster = Cluster::new(Founding::new(4, &[100], parameters));
     cluster.corrupt(LIAR, None);
     cluster.run(TURN - cluster.time(0).wall % TURN);
     let [one, other] = [1, 2].map(|port| cluster.draft(1, port));
