@@ -43,4 +43,4 @@ Its store is whole, so the name adds no history. If liars never report, the seat
 | [`keepers.rs`](../../crates/model/src/keepers.rs): two machines, two addresses, four votes | 346,729 | 3 for rules that are removed, and 2 for the limits V1a and U3 |
 | [`names.rs`](../../crates/model/src/names.rs): four seats, and two processes in life 0 | 40,977 | 3, and 1 for the race |
 
-They are separate from `lineups.rs`, and nothing checks the three together. In `keepers.rs` a start and its vote are one step. It lacks the rule that a founder with an anchor takes life 0 from that row alone.
+They are separate from `lineups.rs`, and nothing checks the three together. In `keepers.rs` a start and its vote are one step. Only traps check that a founder with an anchor takes life 0 from that row alone.

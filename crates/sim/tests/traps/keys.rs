@@ -69,7 +69,7 @@ fn query(cluster: &Cluster, wallet: usize) -> Query {
 /// Acceptance test 4.
 #[test]
 fn dark_seats_are_replaced_under_load_and_as_many_others_can_then_stop() {
-    let founding = Founding::new(7, &[100, 1_000, 0], Parameters::default()).with_lineups();
+    let founding = Founding::new(7, &[100, 1_000, 0], Parameters::default());
     let mut cluster = Cluster::new(founding);
     [5, 6].into_iter().for_each(|id| cluster.crash(id));
     let mut gateway = ScriptedGateway::start(&mut cluster);
@@ -321,7 +321,7 @@ fn so_can_one_whose_store_has_not_heard_of_the_roster() {
 #[test]
 fn a_new_key_is_then_a_validator_like_any_other() {
     for is_anchored in [false, true] {
-        let founding = founding_of_four().with_lineups();
+        let founding = founding_of_four();
         let mut cluster = match is_anchored {
             true => Cluster::anchored(founding),
             false => Cluster::new(founding),
@@ -356,7 +356,7 @@ fn a_validator_and_a_gateway_catch_up_with_many_committees() {
         &[100, 100, 0],
         founding_of_four().network.parameters().clone(),
     );
-    let mut cluster = Cluster::new(founding.with_lineups());
+    let mut cluster = Cluster::new(founding);
     cluster.crash(6);
     let up = [0, 1, 2, 3, 4, 5];
     for seat in [0, 1, 2, 3, 4].repeat(2) {
