@@ -304,6 +304,7 @@ fn records_keep_their_bytes() {
     let stretch = (receipt.inclusion.transfer.sender, 2, 9);
     let others = [
         Record::Suspect,
+        Record::Cut,
         Record::Jump(5),
         Record::Extends(extension.into()),
         Record::Missing(vec![Default::default()], vec![stretch]),
@@ -332,7 +333,7 @@ fn records_keep_their_bytes() {
         ),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established Alone Reported Floors Life);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established Alone Reported Floors Life Cut);
     pin_kinds(
         STORE,
         "records",

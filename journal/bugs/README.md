@@ -906,6 +906,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4022](Z4022-a-name-is-taken-for-a-unit.md) | 3 | A payout's file is refused for a person's name, or a weekday in its title | Fixed |
 | [Z4023](Z4023-a-placeholder-becomes-the-books.md) | 3 | A template's placeholder becomes a shop's database | Fixed |
 | [Z4060, Z4062](Z4060-a-life-with-two-histories.md) | 1 | Under lineups, a clone keeps a life, and a copy only steps | Fixed |
+| [Z4301](Z4301-a-word-undoes-a-cut.md) | 2 | `trust --alone` undoes the recovery of a log that was cut | Fixed |
 | [Z4061](Z4061-denials-of-two-lineups.md) | 2 | A replaced process, or one of 0.2.0 (Z4140), helps to deny a receipt that exists | Fixed |
 | [Z4100](Z4100-a-break-outlasts-a-rivals-claim.md) | 2 | After a break with its anchor, a lost store never caught up | Fixed |
 | [Z3603](Z3603-parcels-outrun-the-uplink.md) | 2 | One liar can have parcels outrun the uplink to a vault | Fixed |

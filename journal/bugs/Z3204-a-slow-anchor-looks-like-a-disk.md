@@ -8,6 +8,6 @@ A model found it, as a tester of real processes.
 
 **The cause.** That stage ends when the vote is released, which also waits for the anchor.
 
-**The fix.** The stage is called "sync or anchor", and the dashboard draws the anchor's time beside the sync's. To split the stage would change the wire.
+**The fix.** The alert `AnchorSlow` stands beside `DiskSlow`. The stage is called "sync or anchor", and the dashboard draws the anchor's time beside the sync's. To split the stage would change the wire.
 
 **Tests.** None.

@@ -94,6 +94,7 @@ impl<'a> Salvage<'a> {
     /// Makes the log end as late in `ends` as it can, and declares it old.
     pub fn cut(&mut self, damage: &StoreError, ends: RangeInclusive<u64>) -> Result<(), Error> {
         let mut records = vec![encode(&Record::Suspect)];
+        records.extend(self.store.is_raised().then(|| encode(&Record::Cut)));
         records.extend(self.config.archive.then(|| encode(&UNKNOWN_RECEIPTS)));
         self.repair(damage, |store| {
             let (end, set_aside) = store.cut_log(ends, &records)?;

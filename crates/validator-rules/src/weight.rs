@@ -31,6 +31,7 @@ pub fn record_weight(record: &Record) -> u64 {
         | Record::Reported(_)
         | Record::Founded
         | Record::Suspect
+        | Record::Cut
         | Record::Jump(_)
         | Record::Overdue(..)
         | Record::StillMissing(..) => 0,

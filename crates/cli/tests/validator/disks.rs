@@ -85,6 +85,21 @@ async fn a_log_that_is_cut_short_recovers() {
     .await;
 }
 
+/// Bug Z4301. With no witness, only the log says that it was cut.
+#[tokio::test]
+async fn no_word_undoes_the_recovery_of_a_log_that_was_cut() {
+    recovers_from(|cluster| {
+        let mut bytes = fs::read(cluster.path(0, FIRST_SEGMENT)).unwrap();
+        bytes[5_000] ^= 1;
+        fs::write(cluster.path(0, FIRST_SEGMENT), bytes).unwrap();
+        fs::remove_file(cluster.path(0, "witness")).unwrap();
+        for command in ["recover", "trust --alone"] {
+            assert!(cluster.lantern(0, command).status.success());
+        }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_backup_that_is_declared_recovers() {
     recovers_from(|cluster| {

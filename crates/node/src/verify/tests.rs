@@ -12,13 +12,17 @@ pub(crate) fn key(validator: u8) -> SecretKey {
 }
 
 pub(crate) fn hub() -> Hub {
+    hub_in(0)
+}
+
+pub(crate) fn hub_in(epoch: u64) -> Hub {
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "test".into(),
         test: true,
         decimals: 0,
         asset: String::new(),
-        epoch: 0,
+        epoch,
         validators: (0..4)
             .map(|id| Member {
                 name: id.to_string(),
