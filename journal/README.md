@@ -285,6 +285,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [The final runs on one machine](runs/final-runs-on-one-machine.md) | Costs against `8cf3c353` and `fb2a8e5`, lossy links, a hung gateway and a reboot. |
 | [Seeds with anchors](runs/seeds-with-anchors.md) | Every range of a sweep with anchors, reboots and lanes together, and the seeds that failed. |
 | [Reading the lineups' code](runs/reading-the-lineups-code.md) | A second reader's four finds in version 2, and a verdict on each departure from the design. |
+| [Attacking lineups](runs/attacking-lineups.md) | A third reader's eight finds in version 2, and what held on real processes with anchors. |
 
 ## Proposals
 

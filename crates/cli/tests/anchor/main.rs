@@ -19,6 +19,7 @@ mod operating;
 mod postgres;
 mod switchover;
 mod tables;
+mod words;
 
 use cluster::{ALL, Cluster, eventually};
 use lantern_protocol::ValidatorId;

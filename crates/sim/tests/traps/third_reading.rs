@@ -1,0 +1,268 @@
+//! What a third reader found in version 2. Validator 3 lies by what the test signs for it, and by forgetting what it was told.
+
+use super::{
+    anchors::bob_pays,
+    lives::{certify, life, of_four},
+    reboots::reboot,
+    second_reading::{joins_unheard, pays_the_rival, pays_the_shop},
+    switching::{approve, has_lineups, upgraded},
+    *,
+};
+use lantern_protocol::wire::{LifeStage, Request};
+use lantern_sim::{Conditions, MemoryDisk, Party};
+
+/// Stops `validator`, and takes a snapshot of its disk.
+fn snapshot(cluster: &mut Cluster, validator: Party) -> MemoryDisk {
+    cluster.crash(validator);
+    cluster.run(100);
+    cluster.disk(validator).clone()
+}
+
+fn restore(cluster: &mut Cluster, validator: Party, disk: MemoryDisk) {
+    cluster.roll_back_in_silence(validator, disk);
+    cluster.start(validator);
+}
+
+/// From now on the liar denies all that it has heard since that snapshot.
+fn liar_forgets(cluster: &mut Cluster, disk: MemoryDisk) {
+    cluster.roll_back_in_silence(LIAR, disk);
+    cluster.forget_anchor(LIAR);
+    cluster.vouch_for_disk(LIAR);
+}
+
+/// A second process for seat 0 on that `disk`, which is stopped. Peers reach it in place of the first.
+fn on_a_copy(cluster: &mut Cluster, disk: MemoryDisk) -> Party {
+    let twin = cluster.add_twin(0);
+    cluster.roll_back_in_silence(twin, disk);
+    cluster.reboot(twin);
+    cluster.copy_files(twin);
+    ALL[1..].iter().for_each(|&it| cluster.divert(it, twin));
+    twin
+}
+
+/// Bug Z4300. Validator 1 is dark, so validator 0 drops its anchor on a true word. Then its machine is put back from a snapshot,
+/// with the settings of that time. The database has not gone back.
+#[test]
+#[should_panic(expected = "money was spent twice")]
+fn an_old_disk_does_not_outlive_a_change_of_anchor_on_a_true_word() {
+    let mut cluster = anchored_cluster();
+    cluster.run(10_000);
+    cluster.isolate(1);
+    let [backup, liars] = [0, LIAR].map(|it| snapshot(&mut cluster, it));
+    cluster.corrupt(LIAR, None);
+    cluster.forget_anchor(0);
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+    cluster.run(30_000);
+    scatter(&mut cluster);
+    assert!(certify(&mut cluster, [(0, 0), (2, 2)], SHOP));
+
+    liar_forgets(&mut cluster, liars);
+    cluster.roll_back_in_silence(0, backup);
+    cluster.name_anchor(0);
+    reboot(&mut cluster, 0);
+    [1, LIAR].into_iter().for_each(|peer| cluster.mend(0, peer));
+    cluster.run(30_000);
+    let is_paid = certify(&mut cluster, [(0, 0), (1, 1)], RIVAL);
+    assert!(!is_paid, "money was spent twice");
+}
+
+/// Bug Z4300. The first machine is suspended until long after its copy votes, so the word is true. Validator 1 is dark at the move,
+/// and then has a minute in touch with everyone.
+#[test]
+#[should_panic(expected = "money was spent twice")]
+fn a_peer_that_was_dark_at_a_move_comes_to_refuse_the_first_machine() {
+    let mut cluster = of_four();
+    [0, 1].into_iter().for_each(|it| cluster.isolate(it));
+    cluster.run(1_000);
+    cluster.pause(0, 1_000_000);
+    let disk = cluster.disk(0).clone();
+    let moved = on_a_copy(&mut cluster, disk);
+    cluster.cut(moved, 1);
+    cluster.vouch_for_key(moved);
+    joins(&mut cluster, moved);
+    for peer in [moved, 2, LIAR] {
+        cluster.mend(1, peer);
+    }
+    cluster.run(60_000);
+
+    scatter(&mut cluster);
+    cluster.isolate(moved);
+    assert!(certify(&mut cluster, [(0, moved), (2, 2)], SHOP));
+    cluster.pause(0, 0);
+    cluster.run(1_000);
+    let is_paid = certify(&mut cluster, [(0, 0), (1, 1)], RIVAL);
+    assert!(!is_paid, "money was spent twice");
+}
+
+/// Bug Z4302. Validator 0 never reboots. It is put back to one snapshot, which the witness exposes, and then to a later one.
+#[test]
+#[should_panic(expected = "money was spent twice")]
+fn a_witness_that_follows_a_lost_store_vouches_for_no_other() {
+    let mut cluster = of_four();
+    cluster.isolate(2);
+    let [earlier, liars] = [0, LIAR].map(|it| snapshot(&mut cluster, it));
+    cluster.corrupt(LIAR, None);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.run(100);
+    let later = snapshot(&mut cluster, 0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    scatter(&mut cluster);
+    assert!(certify(&mut cluster, [(0, 0), (1, 1)], SHOP));
+
+    restore(&mut cluster, 0, earlier);
+    cluster.run(1_000);
+    assert_eq!(cluster.validator(0).safety().life_stage(), LifeStage::Lost);
+    // Anything that it logs will do, such as the receipts that a stranger delivers.
+    for sequence in 0..later.end() - cluster.disk(0).end() {
+        let payment = cluster.founding.transfer(BOB, sequence, BOB, 1);
+        let receipt = pocket(&mut cluster, &[payment], &[1, 2]);
+        cluster.ask(0, Request::Deliver(receipt.into()));
+        cluster.run(100);
+    }
+    assert_eq!(cluster.disk(0).end(), later.end());
+
+    liar_forgets(&mut cluster, liars);
+    restore(&mut cluster, 0, later);
+    assert!(!pays_the_rival(&mut cluster, 0), "money was spent twice");
+}
+
+/// Bug Z4303. As Z4062, but the standby's copy was made while the store waited to be admitted.
+#[test]
+#[should_panic(expected = "money was spent twice")]
+fn a_copy_from_the_middle_of_a_recovery_jumps() {
+    for seed in 0..10 {
+        let founding = founding_of_four();
+        let mut cluster = Cluster::stopped(founding, Conditions::default(), seed).started();
+        cluster.run(2_000);
+        cluster.wipe(0);
+        cluster.start(0);
+        cluster.run(5_000);
+        let backup = cluster.disk(0).clone();
+        joins(&mut cluster, 0);
+        cluster.run(30_000);
+
+        cluster.cut(0, 1);
+        cluster.vouch_for_disk(0);
+        assert!(cluster.run_until(10_000, |it| it.validator(0).safety().life().is_some()));
+        cluster.isolate(0);
+        let standby = on_a_copy(&mut cluster, backup);
+        joins_unheard(&mut cluster, standby);
+        pays_the_shop(&mut cluster, standby);
+        cluster.crash(standby);
+        assert!(!pays_the_rival(&mut cluster, 0), "money was spent twice");
+    }
+}
+
+/// Bug Z4304. Validators 0 and 1 have each dropped an anchor, and gone back to it. Then only their disks go back.
+#[test]
+#[should_panic(expected = "money was spent twice")]
+fn a_row_that_was_left_and_taken_again_still_proves_a_disk_old() {
+    let mut cluster = anchored_cluster();
+    cluster.run(10_000);
+    for id in [0, 1] {
+        for change in [Cluster::forget_anchor, Cluster::name_anchor] {
+            cluster.crash(id);
+            change(&mut cluster, id);
+            cluster.start(id);
+            joins(&mut cluster, id);
+            cluster.run(1_000);
+        }
+    }
+    scatter(&mut cluster);
+    cluster.run(1_000);
+    let backups = [0, 1].map(|id| (id, cluster.disk(id).clone()));
+    assert!(certify(&mut cluster, [(0, 0), (1, 1)], SHOP));
+    for (id, backup) in backups {
+        cluster.roll_back_in_silence(id, backup);
+        reboot(&mut cluster, id);
+    }
+    cluster.heal();
+    cluster.run(60_000);
+    let is_paid = certify(&mut cluster, [(0, 0), (2, 2)], RIVAL);
+    assert!(!is_paid, "money was spent twice");
+}
+
+/// Bug Z4305. Two seats each have a twin from before the switch. Every seat has left life 0.
+#[test]
+#[should_panic(expected = "money was spent twice")]
+fn leaving_life_0_shuts_out_the_twins_of_two_seats() {
+    let mut cluster = upgraded(false);
+    let mut standbys = Vec::new();
+    for seat in [0, 1] {
+        cluster.isolate(seat);
+        let twin = cluster.add_twin(seat);
+        cluster.wipe(twin);
+        ALL.iter().for_each(|&peer| cluster.divert(peer, twin));
+        for &other in &standbys {
+            cluster.cut(seat, other);
+            cluster.divert(other, twin);
+            cluster.divert(twin, other);
+        }
+        cluster.cut(twin, 0);
+        cluster.start(twin);
+        joins(&mut cluster, twin);
+        standbys.push(twin);
+        cluster.run(10_000);
+    }
+    let draft = lantern_protocol::Roster {
+        protocol: lantern_protocol::Protocol::LINEUPS,
+        ..cluster.draft(1, 1)
+    };
+    let voters = [standbys[0], standbys[1], 2, LIAR];
+    (voters.iter()).for_each(|&it| cluster.approve(it, Some(&draft)));
+    let has_left =
+        |it: &Cluster, id| has_lineups(it, id) && !it.validator(id).safety().is_leaving_life_0();
+    assert!(cluster.run_until(60_000, |it| voters.iter().all(|&id| has_left(it, id))));
+
+    assert!(certify(&mut cluster, [(0, standbys[0]), (2, 2)], SHOP));
+    (0..2).for_each(|it| cluster.divert(cluster.client(), it));
+    let rival = cluster.founding.transfer(ALICE, 0, RIVAL, 100);
+    let certificate = cluster.collect(
+        &cluster.batch_under(Lineup::ZERO, &[rival]),
+        &[0, 1],
+        &[LIAR],
+    );
+    let is_paid = certificate.covers(&cluster.founding.network, 0, 0);
+    assert!(!is_paid, "money was spent twice");
+}
+
+/// Bug Z4306. Validator 0 slept through the switch, and validator 3 has since gone dark.
+#[test]
+#[should_panic(expected = "validator 0 joins")]
+fn a_word_outlasts_the_news_that_version_2_is_open() {
+    let mut cluster = upgraded(false);
+    cluster.crash(0);
+    approve(&mut cluster);
+    cluster.run(20_000);
+    cluster.crash(LIAR);
+    cluster.vouch_for_key(0);
+    joins(&mut cluster, 0);
+    assert!(life(&cluster, 0).number() > 1 << 44);
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Bug Z4307. The database moves with all its files between `lantern init` and the first start. The first server is left running.
+#[test]
+#[should_panic(expected = "money was spent twice")]
+fn a_founder_takes_life_0_at_one_address_only() {
+    let mut cluster = Cluster::stopped(founding_of_four(), Conditions::default(), 0);
+    cluster.anchor(0);
+    let (backup, row) = (cluster.disk(0).clone(), cluster.anchor_row(0));
+    cluster.rename_anchor(0);
+    ALL[1..].iter().for_each(|&id| cluster.start(id));
+    joins_unheard(&mut cluster, 0);
+    pays_the_shop(&mut cluster, 0);
+    cluster.crash(0);
+
+    cluster.run(100);
+    cluster.set_anchor_row(0, row);
+    let clone = cluster.add_twin(0);
+    cluster.roll_back_in_silence(clone, backup);
+    cluster.reboot(clone);
+    cluster.start(clone);
+    let is_paid = pays_the_rival(&mut cluster, clone);
+    assert!(!is_paid, "money was spent twice");
+}
