@@ -1962,8 +1962,6 @@ The mock of `merchant/tests/service` was a network that no longer starts. [Why, 
 | `it_marks_an_expired_invoice_as_overlooked…`, `refund_late_leaves_a_price…` | Such an invoice is now held, and its expiry was the bug Z1875. They cancel it, and make the same demands |
 | The expected failures of U15, Z170 and Z1875 | Plain tests. Z170's demands `may_be_missing` and a failing `/health`, in place of `missing`, which nobody can know |
 | U20's expected failure | A plain test of the limit |
-| The expected failures of Z50, Z118, U5 and U40, in `machines.rs` | Deleted. They need files, which only test networks now allow. `defaults.rs` demands the refusal |
-| `on_a_real_network_a_shop_chooses…`, `…names_a_table_elsewhere_or_declines`, `the_shops_guide_sets_up_on_a_real_network` | `none` is refused. With no other machine, a whole `init` is shown only to get as far as its table. So it is still shown that `init` sets `per_day`, but **not that this is 0** |
 | The simulator's `judge_list` | Its readers ask for blocked transfers too, and a sum no longer excuses one that is not listed |
 ## The SDKs' mocks thaw
 

@@ -168,7 +168,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z47](Z47-an-indexers-cursor-skips.md) |  | An indexer's cursor that skips leaves a wallet unsure for good | Fixed |
 | [Z48](Z48-a-stored-cursor-hides-a-payment.md) |  | A liar's cursor that was stored hides a payment | Fixed |
 | [Z49](Z49-finish-fails-while-pending.md) |  | `lantern finish` reports a failure while a payment is pending | Fixed |
-| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Fixed |
+| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | A limit |
 | [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
 | [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |
 | [Z53](Z53-a-payout-whose-slot-was-taken.md) |  | A restore drops a payout whose slot was taken | Fixed |
@@ -220,7 +220,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z115](Z115-a-rehearsal-reaches-production.md) |  | A payout that was asked of a copy of the service is paid by the original | Fixed |
 | [Z116](Z116-a-cancelled-sweep-is-sent.md) |  | An automatic sweep that was cancelled is sent after a restore | Fixed |
 | [Z117](Z117-an-opening-balance-counted-twice.md) |  | A new shop's balance counts its opening balance twice | Fixed |
-| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | Fixed |
+| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | A limit |
 | [Z119](Z119-an-old-disk-forgets-an-instance.md) |  | An old disk forgets a second instance, and denies its invoices | Fixed |
 | [Z120](Z120-finish-hides-a-beaten-payment.md) |  | `finish` succeeds, and never says that a payment was beaten | Fixed |
 | [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |
@@ -500,7 +500,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed in version 2 |
 | [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | A limit |
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Partly fixed |
-| [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | Open |
+| [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | A limit |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
 | [U9](U9-going-back-to-the-first-release.md) | 2 | going back to 0.1.0 can spend money twice | Open |
 | [U10](U10-prune-left-one-copy.md) | 2 | `prune` left one indexer with the only copy of a receipt | Fixed |
@@ -531,7 +531,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
 | [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit, by a proof of 2027-01-10 |
 | [U39](U39-a-partial-upgrade-strands-a-validator.md) | 2 | a partial upgrade from `8cf3c353` can strand a validator | Open |
-| [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Fixed |
+| [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | A limit |
 | [U41](U41-payouts-wait-for-a-write-off.md) | 3 | Payouts wait for an operator once an earlier one's receipt is gone | Open |
 | [U43](U43-a-gateway-sits-on-transfers.md) | 3 | A gateway that seems well and sits on transfers costs each payment 5 s | Fixed |
 | [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Partly fixed |

@@ -1,6 +1,6 @@
 # U40: With its log in files, a reboot halts the treasury
 
-> 2027-01-09, `619b9194`. Rank 3. **Fixed,** on 2027-01-10: a real network refuses a log in files. See [the decision](../decisions/the-shops-last-wrong-answers.md#the-send-log). The wait for a table that is away stays, and was judged sound.
+> 2027-01-09, `619b9194`. Rank 3. **Open.**
 
 **Found by** a model, as a tester of `619b9194`, among the limits that the documents admitted.
 

@@ -37,7 +37,7 @@ To avoid that, each must have a quorum *record* something new after the request,
 
 ## What is left
 
-Since 2027-01-10 a real network [refuses a log in files](../decisions/the-shops-last-wrong-answers.md#the-send-log). Every copy, image or clone of a service then shares its table, and the expected failure is gone. Two cases remain.
+With a table, every copy, image or clone of a service shares it. Two cases remain.
 
 **The table has two primaries.** That is the clone above, whose proof a second reader took, with the table counted as part of the machine. Let a service with two instances finish all that it does before a payout is asked for, claims included. Then cut it in two, each side with one instance and a writable copy of the table and the books.
 Each side sees just what it would if the other had died and its own copy had been rightly promoted, where it must pay. Ask each to pay the whole balance to another account, and delay what they send until both have signed.

@@ -15,6 +15,11 @@ Refusing a second instance with no table ends that. It was not done: it stops ev
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since it is our choice that a cancellation leaves no mark with validators, and the second case has no proof.
 
-## Since then
+## The proof, for a second reader
 
-The second case needs logs in files, which a real network now refuses. **The first is open, and no proof can close it,** since a mark that validators kept would show the loss. [The decision](../decisions/the-shops-last-wrong-answers.md#the-send-log) says what that would take.
+It is [Z50's](Z50-snapshot-of-the-whole-machine.md#the-proof-for-a-second-reader), with *the machine* read as the service, its books and its table together. Its first premise is then that a cancellation is acknowledged while no validator can be reached.
+
+That premise is needed. A payout waits because of an outage, and its customer cancels it. If the answer had to wait for a quorum, it would come only when the payout could go too.
+A mark at validators that is sent later, with no wait, would catch most real rollbacks. It cannot catch all, so no promise could rest on it.
+
+The second case has two instances with logs in files, and the memory of the books' server goes back. That is the same claim, for the machines that such a service waits for.

@@ -1,6 +1,6 @@
 # Z118: A service that moved, and comes back to its old machine without its data, denies what it did on the new one
 
-> 2027-01-02, `f38c1b5`. **Fixed,** on 2027-01-10: a real network refuses a log in files, which the rest of this page is about. See [the decision](../decisions/the-shops-last-wrong-answers.md#the-send-log). The proofs below were refused, and their expected failures are gone. [A send log in a shared table](../decisions/a-shared-send-log.md) mends it, and the tests below pass with one.
+> 2027-01-02, `f38c1b5`. **Open.** That is for a log in files, which the rest of this page is about. [A send log in a shared table](../decisions/a-shared-send-log.md) mends it, and the tests below pass with one.
 
 ## How it showed
 A service is moved to another machine, makes an invoice there, and cancels a payout. It comes back to the first machine, which has not rebooted, with a send log and a database from before the move.

@@ -1,6 +1,6 @@
 # Z50: A snapshot that takes the database and the send log back together goes unnoticed
 
-> 2027-01-02, `dc35bdc`. **Fixed,** on 2027-01-10: a real network refuses a log in files, which the rest of this page is about. See [the decision](../decisions/the-shops-last-wrong-answers.md#the-send-log). The proofs below were refused, and their expected failures are gone. [A send log in a shared table](../decisions/a-shared-send-log.md) mends it, and the tests below pass with one.
+> 2027-01-02, `dc35bdc`. **Open.** That is for a log in files, which the rest of this page is about. [A send log in a shared table](../decisions/a-shared-send-log.md) mends it, and the tests below pass with one.
 
 ## How it showed
 A payout is cancelled, and the machine's disk is put back as it was before. The payout is sent. A slot whose transfer only a gateway holds is signed again.

@@ -14,7 +14,7 @@ Eight wrong answers of the merchant service had been narrowed, and a second read
 
 ## The send log
 
-The second reader's cure was a *mark*: validators keep the head of each shop's log, and the shop acknowledges nothing until a quorum has it. Only the last option was built.
+The second reader's cure was a *mark*: validators keep the head of each shop's log, and the shop acknowledges nothing until a quorum has it. The last option was built in `c42d8daa`, and taken out again.
 
 | Option | Verdict |
 |---|---|
@@ -24,9 +24,8 @@ The second reader's cure was a *mark*: validators keep the head of each shop's l
 | Require the table only where there is a key | A service with no key still loses invoices that it acknowledged |
 | **Require the table on a real network** | It prevents the loss, where a mark only shows it. It is built and tested already |
 
-**The cost.** The smallest real shop needs PostgreSQL on a second machine. The files' code stays, for test networks and for the move to a table. It could go once test networks have a table in SQLite.
-
-**What is left** is U7: the table, the books and the machines all go back together. Only a mark would show that, at the first option's price.
+**Why it lost.** The smallest real shop would need PostgreSQL on a second machine, and every shop with files would stop at the upgrade. We had set out to keep files for those who choose them.
+So a real network still makes its operator choose, and what files cannot do is [proved](../bugs/Z50-snapshot-of-the-whole-machine.md#the-proof-for-a-second-reader). [U7](../bugs/U7-every-record-goes-back-together.md) is the same limit, for a table that goes back too.
 
 ## A mock that thaws
 

@@ -86,7 +86,7 @@ struct Init {
     /// A SQLite file, or a postgres:// URL [default: merchant.db]
     #[arg(long)]
     database: Option<String>,
-    /// The postgres:// URL of a server on another machine, for the send log. Only a test network does without
+    /// The postgres:// URL of a server on another machine, for the send log, or `none` to keep that on this disk
     #[arg(long, value_name = "URL")]
     send_log_table: Option<String>,
     /// Where to listen

@@ -310,8 +310,7 @@ fn a_gateways_key_is_made_once_and_its_address_printed() {
     assert_eq!(printed(), made);
 }
 
-/// Bug U53. No validator runs, so the shop is told its opening balance. Nor is there another machine, so its last step,
-/// which is to create the send log's table, is refused.
+/// Bug U53. No validator runs, so the shop is told its opening balance.
 #[test]
 fn the_shops_guide_sets_up_on_a_real_network() {
     let ceremony = Ceremony::new();
@@ -332,9 +331,12 @@ fn the_shops_guide_sets_up_on_a_real_network() {
     let mut shell = std::process::Command::new("bash");
     shell
         .args(["-euc", &script, env!("CARGO_BIN_EXE_lantern")])
-        .env("SEND_LOG", "postgres://127.0.0.1:1/log");
+        .env("SEND_LOG", "none");
     let ran = shell.current_dir(&ceremony.0).output().unwrap();
-    let error = String::from_utf8_lossy(&ran.stderr);
-    assert!(error.contains("it is on this machine"), "{error}");
-    assert!(!ceremony.0.path().join("etc/lantern/merchant.toml").exists());
+    assert!(
+        ran.status.success(),
+        "{}",
+        String::from_utf8_lossy(&ran.stderr)
+    );
+    assert!(ceremony.0.path().join("etc/lantern/merchant.toml").exists());
 }

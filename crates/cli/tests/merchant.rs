@@ -66,7 +66,7 @@ fn a_service_without_the_key_never_runs_without_a_send_log() {
 }
 
 #[test]
-fn on_a_real_network_a_service_names_a_table_elsewhere() {
+fn on_a_real_network_a_service_with_a_key_names_a_table_elsewhere_or_declines() {
     let net = Net::prepare("");
     let genesis = net.path("localnet/network/genesis.json");
     let mut real: Value = serde_json::from_slice(&fs::read(&genesis).unwrap()).unwrap();
@@ -82,9 +82,8 @@ fn on_a_real_network_a_service_names_a_table_elsewhere() {
         "{init} --send-log-table postgres://localhost:1/log"
     ))
     .fails("on this machine");
-    net.run(&format!("{init} --send-log-table none"))
-        .fails("--send-log-table");
     assert!(!net.path("merchant.toml").exists());
+    net.run(&format!("{init} --send-log-table none")).ok();
 }
 
 /// `scripts/test-postgres` names a server.

@@ -10,12 +10,14 @@ use std::{
     path::PathBuf,
 };
 
-fn make_real(net: &Net) {
+fn real() -> Net {
+    let net = Net::prepare("");
     let genesis = net.path("localnet/network/genesis.json");
     let mut real: Value = serde_json::from_slice(&fs::read(&genesis).unwrap()).unwrap();
     real["test"] = false.into();
     real["parameters"]["reserve"] = "10".into();
     fs::write(genesis, real.to_string()).unwrap();
+    net
 }
 
 fn files(net: &Net) -> Vec<PathBuf> {
@@ -25,47 +27,33 @@ fn files(net: &Net) -> Vec<PathBuf> {
     files
 }
 
-/// Bugs Z3302, Z3303, Z3306 and Z3312. Z50, Z118 and U5 need a send log in files.
+/// Bugs Z3302, Z3303, Z3306 and Z3312.
 #[test]
 fn on_a_real_network_a_shop_chooses_its_send_log_its_url_and_its_limit() {
-    let net = Net::prepare("");
+    let net = real();
     let init = "merchant init --name Shop --opening-balance 0";
-    let keyless = format!(
-        "{init} --account {} --config keyless.toml",
-        net.address("bob")
-    );
-    let table = "postgres://127.0.0.1:1/log";
-    let (log, url) = (
-        format!("--send-log-table {table}"),
-        "--public-url https://shop.example",
-    );
-    let listen = reserve_address();
-    let keyed = format!("{init} {url} --wallet localnet/wallets/bob --listen {listen}");
-    net.run(&format!("{keyed} --per-day 0")).ok();
-
-    make_real(&net);
-    for declined in ["", "--send-log-table none"] {
-        net.run(&format!("{keyless} {url} {declined}"))
-            .fails("--send-log-table");
-    }
+    let keyless = format!("{init} --account {}", net.address("bob"));
+    let (log, url) = ("--send-log-table none", "--public-url https://shop.example");
+    net.run(&format!("{keyless} {url}"))
+        .fails("--send-log-table");
     net.run(&format!("{keyless} {log}")).fails("--public-url");
     net.run(&format!("{keyless} {log} --public-url http://shop.example"))
         .fails("--public-url");
-    // These lack nothing, and get as far as the table.
-    for whole in [
-        format!("{keyless} {log} --public-url http://localhost:7370"),
-        format!("{keyed} {log} --config keyless.toml"),
-    ] {
-        net.run(&whole).fails("on this machine");
-    }
-    assert!(!net.path("keyless.toml").exists());
+    assert!(!net.path("merchant.toml").exists());
+    net.run(&format!(
+        "{keyless} {log} --public-url http://localhost:7370 --config keyless.toml"
+    ))
+    .ok();
 
+    let listen = reserve_address();
+    net.run(&format!(
+        "{init} {log} {url} --wallet localnet/wallets/bob --listen {listen}"
+    ))
+    .ok();
     let settings = fs::read_to_string(net.path("merchant.toml")).unwrap();
-    let settings = format!("send_log_table = {table:?}\n{settings}");
     let before = files(&net);
     for (line, stand_in, named) in [
-        ("send_log_table", "#", "send_log_table = "),
-        (table, "none", "send_log_table = "),
+        ("send_log_table = \"none\"", "", "send_log_table = "),
         ("per_day = \"0\"", "per_payout = \"5\"", "per_day = "),
         (
             "https://shop.example",

@@ -1934,3 +1934,69 @@ async fn a_look_that_began_before_the_loss_was_noted_does_not_revive_a_cancelled
     assert_eq!(answer["code"], "catching_up", "{answer}");
     shop.assert_halts_for(&payout).await;
 }
+
+/// The limit Z50, with the log in files.
+#[tokio::test]
+#[should_panic(expected = "a cancelled payout is pending again")]
+async fn a_cancellation_holds_though_a_trusted_disk_goes_back() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    shop.config.disk_never_goes_back = true;
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    assert_eq!(
+        shop.once(&path, "kind", "withdrawal").await["status"],
+        "cancelled",
+        "a cancelled payout is pending again"
+    );
+}
+
+/// The limit Z118, with the log in files.
+#[tokio::test]
+#[should_panic(expected = "a payout that was cancelled elsewhere is pending")]
+async fn a_cancellation_on_another_machine_holds_on_the_first() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let snapshot = shop.last_snapshot().await;
+    let (_memory, first) = shop.start_elsewhere().await;
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    shop.config.witnesses = first;
+    shop.start().await;
+    let payout = eventually(async || shop.get("/v1/payouts").await.get(0).cloned()).await;
+    assert_eq!(
+        payout["status"], "cancelled",
+        "a payout that was cancelled elsewhere is pending"
+    );
+}
+
+/// The limit U5. The copy boots from an image of a disk that is said never to go back.
+#[tokio::test]
+#[should_panic(expected = "a copy signed a rival")]
+async fn a_copy_with_its_log_in_files_signs_no_rival() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.disk_never_goes_back = true;
+    let image = shop.snapshot().await;
+    shop.pocket("first", 200).await;
+    shop.roll_back(image).await;
+    shop.reboot().await;
+    let second = shop.withdraw("second", 300).await;
+    assert_ne!(
+        shop.once(&second, "status", "signed").await["sequence"],
+        0,
+        "a copy signed a rival"
+    );
+}
+
+/// The limit U40, with the log in files.
+#[tokio::test]
+#[should_panic(expected = "a reboot needs an operator")]
+async fn a_service_with_its_log_in_files_signs_after_a_reboot() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.reboot().await;
+    assert_eq!(
+        shop.state_once_learnt().await,
+        "signing",
+        "a reboot needs an operator"
+    );
+}
