@@ -1995,3 +1995,7 @@ A real network now refuses a small disk budget, and [the rules that served only 
 | `a_burst_does_not_take_a_small_store_over_its_budget`, and the expected failures `a_vote_on_one_large_batch…` and `votes_from_the_voting_reserve_keep_within_the_budget` | They held a budget of 1 MiB or less to a promise that only real networks now get | The same, and `a_large_budget_holds_its_own_voting_reserve` |
 | `a_burst_that_a_validator_short_of_room_has_fetched…` | The same, in one assertion | The rest of it: the validator goes on once it is needed |
 | `an_archive_exports_no_more_than_it_has_room_for…`, `entries_that_nobody_asked_for…` and `a_full_disk_takes_a_claim…` | A case, an assertion and a line of set-up set the room in bytes | The rest of each |
+
+## U5's expected failure, on a mock that thaws
+
+`a_copy_with_its_log_in_files_signs_no_rival` now passes, with the same steps. On a network that thaws, a service proves its slot after each start, and the copy halts on seeing that. No test shows the limit that is left, an image of a service that goes on running.

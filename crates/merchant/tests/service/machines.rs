@@ -1970,9 +1970,9 @@ async fn a_cancellation_on_another_machine_holds_on_the_first() {
     );
 }
 
-/// The limit U5. The copy boots from an image of a disk that is said never to go back.
+/// U5. The copy boots from an image of a disk that is said never to go back. The first has proved its slot since, which the
+/// copy sees. Every test ends by checking that no slot was signed twice.
 #[tokio::test]
-#[should_panic(expected = "a copy signed a rival")]
 async fn a_copy_with_its_log_in_files_signs_no_rival() {
     let mut shop = Shop::funded(1_000).await;
     shop.config.disk_never_goes_back = true;
@@ -1981,11 +1981,8 @@ async fn a_copy_with_its_log_in_files_signs_no_rival() {
     shop.roll_back(image).await;
     shop.reboot().await;
     let second = shop.withdraw("second", 300).await;
-    assert_ne!(
-        shop.once(&second, "status", "signed").await["sequence"],
-        0,
-        "a copy signed a rival"
-    );
+    shop.once("/v1/treasury", "state", "halted").await;
+    assert_eq!(shop.get(&second).await["status"], "unsigned");
 }
 
 /// The limit U40, with the log in files.
