@@ -18,4 +18,4 @@ A second model checked this argument. It holds for a restore of the whole machin
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof does not cover a folder that is put back without its machine.
 
-[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. It also says what another design could still do, and awaits a second reader.
+[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for a folder that is put back on a running machine.

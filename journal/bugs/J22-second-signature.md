@@ -18,7 +18,7 @@ So a design can make this fault rarer, but cannot survive it. Ours leaves the nu
 
 `a_vote_that_only_its_sender_saw_can_never_count_once_its_disk_is_lost`, in `traps/amnesia.rs`, checks that. The expected failure at the end of that file shows the second signature.
 
-No model but its author has checked this proof.
+A second reader, which is a model, [accepted this proof](../runs/checking-the-proofs-again.md#accepted).
 
 ## Before that
 

@@ -22,7 +22,7 @@ So a design can make this fault rarer, but cannot survive it. Ours leaves the nu
 
 `a_lost_disk_beside_f_silent_validators_waits_until_one_of_them_returns`, in `traps/amnesia.rs`, checks the wait. Among `3f + 3` nobody waits.
 
-No model but its author has checked this proof.
+A second reader, which is a model, [accepted this proof](../runs/checking-the-proofs-again.md#accepted).
 
 ## Before that
 

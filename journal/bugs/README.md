@@ -83,7 +83,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [C17](C17-frozen-or-spinning.md) | 2 | The TypeScript SDK can be frozen, or spin | Fixed |
 | [C18](C18-long-certificates.md) | 2 | A gateway exhausts a payout's memory | Fixed |
 | [C19](C19-another-keys-outbox.md) | 2 | A new key inherits the old key's outbox | Fixed |
-| [K4](K4-a-restore-signs-a-rival.md) | 3 | A wallet that lost its folder, and a hostile gateway, freeze an honest account | Partly fixed |
+| [K4](K4-a-restore-signs-a-rival.md) | 3 | A wallet that lost its folder, and a hostile gateway, freeze an honest account | A limit in part; the rest is open |
 | [J13](J13-links-read-differently.md) | 3 | Rust and TypeScript read some links differently | Fixed |
 | [M1](M1-lost-send-log-on-sqlite.md) | 1 | On SQLite, a lost or renamed send log goes unnoticed | Fixed |
 | [M2](M2-restores-that-wait-for-nobody.md) | 1 | Two kinds of PostgreSQL restore wait for nobody | Fixed |
@@ -168,7 +168,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z47](Z47-an-indexers-cursor-skips.md) |  | An indexer's cursor that skips leaves a wallet unsure for good | Fixed |
 | [Z48](Z48-a-stored-cursor-hides-a-payment.md) |  | A liar's cursor that was stored hides a payment | Fixed |
 | [Z49](Z49-finish-fails-while-pending.md) |  | `lantern finish` reports a failure while a payment is pending | Fixed |
-| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | A limit |
+| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | A limit in part; the rest is open |
 | [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
 | [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |
 | [Z53](Z53-a-payout-whose-slot-was-taken.md) |  | A restore drops a payout whose slot was taken | Fixed |
@@ -220,7 +220,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z115](Z115-a-rehearsal-reaches-production.md) |  | A payout that was asked of a copy of the service is paid by the original | Fixed |
 | [Z116](Z116-a-cancelled-sweep-is-sent.md) |  | An automatic sweep that was cancelled is sent after a restore | Fixed |
 | [Z117](Z117-an-opening-balance-counted-twice.md) |  | A new shop's balance counts its opening balance twice | Fixed |
-| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | A limit |
+| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | A limit in part; the rest is open |
 | [Z119](Z119-an-old-disk-forgets-an-instance.md) |  | An old disk forgets a second instance, and denies its invoices | Fixed |
 | [Z120](Z120-finish-hides-a-beaten-payment.md) |  | `finish` succeeds, and never says that a payment was beaten | Fixed |
 | [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |
@@ -298,7 +298,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z300](Z300-trust-disk-and-an-accepted-loss.md) |  | With `trust_disk`, an accepted loss did without the locks that survived | Fixed |
 | [Z301](Z301-disks-that-fail-in-turn.md) |  | Disks that fail in turn count against a doubt as if they had failed at once | Fixed |
 | [Z302](Z302-a-restored-row-and-a-displaced-process.md) |  | A restored row lets a displaced process vote again | Fixed |
-| [Z400](Z400-a-restored-row-and-a-whole-copy.md) |  | A restored row vouches for a store whose whole copy has voted | A limit, by a proof of 2027-01-10 |
+| [Z400](Z400-a-restored-row-and-a-whole-copy.md) |  | A restored row vouches for a store whose whole copy has voted | A limit in part; the rest is open |
 | [Z401](Z401-a-reporter-forgets-a-successor.md) |  | A peer that loses its disk forgets a successor | Fixed |
 | [Z402](Z402-a-key-file-from-before-enrolment.md) |  | A key file from before enrolment runs with no anchor | Fixed |
 | [Z320](Z320-a-crawl-after-an-opening.md) |  | Payments that were sent with an opening went one at a time | Fixed |
@@ -422,7 +422,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [F23](F23-an-interrupted-payment-is-sent.md) | 1 | after Ctrl-C at a till, the next payment sent the abandoned one | Fixed |
 | [F24](F24-a-copy-corrupts-the-outbox.md) | 1 | a program that copied its own folder corrupted the outbox | Fixed |
 | [F25](F25-an-id-is-void-for-ever.md) | 2 | an id was `void` for ever in a restored folder | Fixed |
-| [F26](F26-an-old-folder-pays-again.md) | 2 | an old folder paid again, and a restored holder signed a rival | Partly fixed |
+| [F26](F26-an-old-folder-pays-again.md) | 2 | an old folder paid again, and a restored holder signed a rival | A limit in part; the rest is open |
 | [F27](F27-the-wallet-of-8cf3c353-is-wrong.md) | 2 | The wallet of `8cf3c353` is wrong after a thaw | Open |
 | [F28](F28-an-hsm-signs-a-row-that.md) | 2 | An HSM signs a row that was changed in the outbox | Fixed |
 | [F29](F29-lantern-join-follows-redirects-and-prints.md) | 2 | `lantern join` follows redirects, and prints a gateway's control characters | Fixed |
@@ -494,18 +494,17 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Fixed |
 | [U1](U1-resuming-after-a-loss-can-pay-twice.md) | 1 | Resuming after a loss can pay twice | Fixed |
 | [U2](U2-a-twin-goes-unnoticed.md) | 1 | With no anchor, a twin votes beside the validator, and nothing notices | Fixed in version 2 |
-| [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | A limit, by a proof of 2027-01-10 |
+| [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | A limit in part; the rest is open |
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
-| [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | Open |
+| [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | A limit in part; the rest is open |
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed in version 2 |
-| [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | A limit |
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Partly fixed |
-| [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | A limit |
+| [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | A limit in part; the rest is open |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
 | [U9](U9-going-back-to-the-first-release.md) | 2 | going back to 0.1.0 can spend money twice | Open |
 | [U10](U10-prune-left-one-copy.md) | 2 | `prune` left one indexer with the only copy of a receipt | Fixed |
 | [U11](U11-deposit-links-after-lost-books.md) | 2 | Deposit links stopped matching once the books were lost | Fixed |
-| [U12](U12-a-transfer-races-an-opening.md) | 2 | a gateway races an opening with a transfer that it kept | Open |
+| [U12](U12-a-transfer-races-an-opening.md) | 2 | a gateway races an opening with a transfer that it kept | A limit in part; the rest is open |
 | [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Fixed |
 | [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Partly fixed |
 | [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Open |
@@ -529,9 +528,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U35](U35-risky-defaults.md) | 3 | some defaults carry risk | Not shown to be a bug |
 | [U36](U36-a-mass-reboot-beside-a-dark-validator.md) | 2 | with no anchors, a mass reboot beside one dark validator waits for operators | A limit |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
-| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit, by a proof of 2027-01-10 |
+| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit in part; the rest is open |
 | [U39](U39-a-partial-upgrade-strands-a-validator.md) | 2 | a partial upgrade from `8cf3c353` can strand a validator | Open |
-| [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | A limit |
+| [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Open |
 | [U41](U41-payouts-wait-for-a-write-off.md) | 3 | Payouts wait for an operator once an earlier one's receipt is gone | Open |
 | [U43](U43-a-gateway-sits-on-transfers.md) | 3 | A gateway that seems well and sits on transfers costs each payment 5 s | Fixed |
 | [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Partly fixed |
@@ -557,9 +556,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U66](U66-failing-syncs-and-power-cuts.md) | 3 | No test failed a sync, or cut a shop's power | Partly fixed |
 | [U67](U67-parsers-that-were-not-fuzzed.md) | 3 | Some parsers were not fuzzed | Partly fixed |
 | [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
-| [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | A limit, by a proof of 2027-01-10 |
+| [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | A limit in part; the rest is open |
 | [V1b](V1b-eighteen-old-disks.md) | 1 | Among 100 validators, 18 old disks were enough to spend twice | Fixed |
-| [W27](W27-two-devices-split-the-votes.md) | 2 | two honest devices split the votes, and money is held | Open |
+| [W27](W27-two-devices-split-the-votes.md) | 2 | two honest devices split the votes, and money is held | A limit in part; the rest is open |
 | [W30a](W30a-two-primaries.md) | 1 | With two primaries, two processes with one key both vote | Fixed in version 2 |
 | [W30b](W30b-a-copy-from-before-enrolment-votes-on.md) | 1 | A copy from before enrolment goes on voting | Fixed in version 2 |
 | [W32](W32-no-room-for-a-witness.md) | 2 | A subscriber whose honest gateway is full can miss a payment | Fixed |
@@ -736,7 +735,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1662](Z1662-own-payment-cuts-off-its-receipt.md) | 2 | on a slow link, a payment that closed its own invoice timed out | Fixed |
 | [Z1670](Z1670-a-restart-blinds-the-lookout.md) | 1 | A restart just before a standby's fence blinded the lookout | Fixed |
 | [Z1671](Z1671-an-undated-key-is-not-barred.md) | 1 | A stale key file that an older build enrolled was not barred | Fixed |
-| [Z1672](Z1672-a-stray-start-stops-payments.md) | 2 | Beside `f` dark validators, a twin that never voted stops payments | Fixed in version 2; the rest is a limit |
+| [Z1672](Z1672-a-stray-start-stops-payments.md) | 2 | Beside `f` dark validators, a twin that never voted stops payments | A limit in part; the rest is open |
 | [Z1673](Z1673-a-fast-clock-blinds-the-lookout.md) | 1 | After a recovery that began on a fast clock, the lookout ignored a twin | Fixed |
 | [Z1674](Z1674-a-switchover-stops-payments.md) | 2 | Beside `f` dark validators, a clean switchover of an anchor stops payments | A limit, by a proof of 2027-01-10 |
 | [Z1675](Z1675-setup-renews-a-stale-key.md) | 1 | `lantern anchor setup` lifted the bar on a stale key file | Fixed |

@@ -1,6 +1,6 @@
 # U20: A payment can be backdated by a minute, and can have two dates
 
-> 2027-01-09, `619b9194`. Rank 2. **Fixed** by default, and otherwise [a limit](#the-proof), which awaits its second reader.
+> 2027-01-09, `619b9194`. Rank 2. **Fixed** by default, and otherwise [a limit](#the-proof).
 
 **Found by** a model, as a tester of `619b9194`, among the limits that the documents admitted.
 
@@ -29,3 +29,5 @@ A list of day 1 that has P is false in run 2. One that lacks it is false in run 
 
 That uses only `3f + 1` validators, one round of votes and a final certificate, as [J21](J21-split-vote-read.md) does. It holds with no backdating, and with one date for each transfer. Those only add cheaper ways to change a period that is provisional anyway.
 The expected failure now asserts that a latecomer joins its day.
+
+A second reader, which is a model, [accepted this proof](../runs/checking-the-proofs-again.md#accepted).

@@ -1,6 +1,6 @@
 # U3: An anchor that goes back with the disk vouches for it
 
-> 2027-01-09, `619b9194`. Rank 1. **A limit, by the proof below.**
+> 2027-01-09, `619b9194`. Rank 1. **A limit in part, by the proof below. The rest is open.**
 
 ## The proof, for a second reader
 
@@ -23,7 +23,7 @@ A row with no stamp now counts as restored. In each case the disk must be an exa
 
 `nor_does_one_that_goes_back_with_the_files_of_its_anchors_server`, in `traps/amnesia.rs`, shows the limit, as does `RowGoesBack` in the model of keepers.
 
-No model but its author has checked this proof.
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for a base backup, or a copy of the server's files, that starts with no promotion.
 
 ## Before that
 

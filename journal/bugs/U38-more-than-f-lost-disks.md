@@ -1,6 +1,6 @@
 # U38: if more than `f` disks are lost at once, none recovers by itself
 
-> 2027-01-09, `619b9194`. Rank 2. **A limit, by the proof below.**
+> 2027-01-09, `619b9194`. Rank 2. **A limit in part, by the proof below. The rest is open.**
 
 ## The proof, for a second reader
 
@@ -14,7 +14,7 @@ Every honest validator sees the same in both. If a payment in T's slot is certif
 *Its store* here is every place to which a validator writes a vote before that leaves. An earlier reader objected that an anchor could hold the locks. That would make the anchor a second half of the store, and the proof then holds for the loss of both.
 So a design can make this fault rarer, but cannot survive it. Ours leaves the number of copies to the operator, who can mirror the volume. Its anchor holds one hash, and not 150,000 locks a second.
 
-No model but its author has checked this proof.
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for exactly `f + 1` lost stores among `3f + 2`.
 
 ## Before that
 

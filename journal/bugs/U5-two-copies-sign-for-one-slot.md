@@ -1,6 +1,6 @@
 # U5: Two copies of a merchant service can sign for one slot
 
-> 2027-01-09, `619b9194`. Rank 1. **A limit,** for what [is left](#what-is-left).
+> 2027-01-09, `619b9194`. Rank 1. **A limit in part,** for what [is left](#what-is-left). The rest is open.
 
 **Found by** a model, as a tester of `619b9194`, among the limits that the documents admitted.
 
@@ -44,3 +44,5 @@ Each side sees just what it would if the other had died and its own copy had bee
 A side could claim the account anew whenever it sees a promotion. But a copy that is made with its memory, as in the proof above, shows none.
 
 **Two services have one key, and a table each.** They are two wallets with one key, which is [W27](W27-two-devices-split-the-votes.md), and are listed there.
+
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for two primaries that come of a promotion.

@@ -23,3 +23,5 @@ That premise is needed. A payout waits because of an outage, and its customer ca
 A mark at validators that is sent later, with no wait, would catch most real rollbacks. It cannot catch all, so no promise could rest on it.
 
 The second case has two instances with logs in files, and the memory of the books' server goes back. That is the same claim, for the machines that such a service waits for.
+
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for sending a payout that was called `cancelled`.

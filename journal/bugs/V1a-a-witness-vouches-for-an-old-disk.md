@@ -1,6 +1,6 @@
 # V1a: With no anchor, a witness vouches for a disk that has forgotten votes
 
-> 2027-01-09, `619b9194`. Rank 1. **A limit, by the proof below.**
+> 2027-01-09, `619b9194`. Rank 1. **A limit in part, by the proof below. The rest is open.**
 
 ## The proof, for a second reader
 
@@ -20,7 +20,7 @@ It also covers **an operator's word that comes back,** in a witness that is not 
 
 `with_no_anchor_a_disk_that_goes_back_with_its_witness_is_not_noticed`, in `traps/amnesia.rs`, shows the limit, as does `WitnessGoesBack` in the model of keepers.
 
-No model but its author has checked this proof.
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for a resumed snapshot whose clock has jumped, and whose peers have followed it further.
 
 ## Before that
 

@@ -14,4 +14,4 @@
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof shows only that no wallet can avoid the split, and a ledger that credited the slot once might still let an honest owner pay the held money to its payee.
 
-[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. It also says what another design could still do, and awaits a second reader.
+[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for rivals that the owner can afford.

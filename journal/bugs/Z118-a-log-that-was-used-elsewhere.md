@@ -64,3 +64,5 @@ X and all that it can reach are the same in both. A restart needs nobody, so X s
 Unlike there, Y can tell that it holds a copy, so it could refuse to cancel until it has left a sign on the network. But a restored backup looks the same to Y, and its operator must cancel what was given back *before* anything is signed. A sign that is no transfer would be a record elsewhere, which is the table.
 
 **The second case is not a limit.** A move, work and a restore of the log within one minute deny an invoice. That minute is our choice between this and [Z113](Z113-doubt-with-nothing-lost.md), and it stays a known issue.
+
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for sending a payout that was called `cancelled`.

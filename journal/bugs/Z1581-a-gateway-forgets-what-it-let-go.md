@@ -32,4 +32,4 @@ On a busy network, a gateway's payments take two more round trips in its first 1
 
 In `gateway-rules/tests/gateway/rivals.rs`, `a_restart_does_not_free_the_slot` and `a_memory_that_overflows…` pass. `a_restart_does_not_free_a_slot_that_its_holders_cannot_finish` is expected to fail.
 
-[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. It also says what another design could still do, and awaits a second reader.
+[One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. A second reader, which is a model, [refused it for this bug](../runs/checking-the-proofs-again.md#refused).

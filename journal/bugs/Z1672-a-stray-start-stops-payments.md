@@ -1,6 +1,6 @@
 # Z1672: Beside `f` dark validators, a twin that never voted stops payments
 
-> 2027-01-09, `1471fa41`. Rank 2. **Fixed in version 2. What is left is a limit, by the proof below.**
+> 2027-01-09, `1471fa41`. Rank 2. **Fixed in version 2. What is left is partly a limit, by the proof below, and partly open.**
 
 ## The proof, for a second reader
 
@@ -15,7 +15,7 @@ The first A and C see the same in both. If they and L certify a payment in T's s
 
 A design could spare the wait where the twin is ended earlier, or lives to withdraw its claim. Ours does not. In every case `lantern trust --alone` ends it, which `beside_a_dark_validator_that_takes_the_word…` checks, in `traps/lives.rs`.
 
-No model but its author has checked this proof.
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for a twin that never voted, and is stopped cleanly or still runs.
 
 ## Before that
 

@@ -19,7 +19,7 @@ What would help is someone's word that nothing used the old primary after the pr
 
 With fewer than `f` silent, the validator takes a new life by itself, in about ten seconds. `a_switchover_that_loses_nothing…`, in `traps/rivals.rs`, shows the wait and the way out.
 
-No model but its author has checked this proof.
+A second reader, which is a model, [accepted this proof](../runs/checking-the-proofs-again.md#accepted).
 
 ## Before that
 

@@ -76,3 +76,5 @@ Nothing left the machine while it was cut off, so every validator, mark and cloc
 For a disk alone, read "switched off" for "paused". There the service gives up 2 by default: a reboot halts it ([U40](U40-a-reboot-halts-the-treasury.md)). `disk_never_goes_back` is the operator's word that A never happens, and the second case of this bug is that this word is false.
 
 **What it does not prove.** A mark that is sent when the link is up, with no wait, would catch most real rollbacks. The proof says that it cannot catch all, so no promise could rest on it. Whoever can reach another machine at each write has the table, which does give 3.
+
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for sending a payout that was called `cancelled`.

@@ -1,6 +1,6 @@
 # Why an honest owner's money can be held
 
-> 2027-01-10, `286bb37a`. **A proof that no second reader has checked yet.** It is shared by [K4](../bugs/K4-a-restore-signs-a-rival.md), [W27](../bugs/W27-two-devices-split-the-votes.md), Z3307, [Z1581](../bugs/Z1581-a-gateway-forgets-what-it-let-go.md), [F26](../bugs/F26-an-old-folder-pays-again.md), [U12](../bugs/U12-a-transfer-races-an-opening.md) and [F32](../bugs/F32-cancel-and-a-late-payment-split.md).
+> 2027-01-10, `286bb37a`. **A proof, which a second reader, a model, [accepted for a part](../runs/checking-the-proofs-again.md).** It is shared by [K4](../bugs/K4-a-restore-signs-a-rival.md), [W27](../bugs/W27-two-devices-split-the-votes.md), Z3307, [Z1581](../bugs/Z1581-a-gateway-forgets-what-it-let-go.md), [F26](../bugs/F26-an-old-folder-pays-again.md), [U12](../bugs/U12-a-transfer-races-an-opening.md) and [F32](../bugs/F32-cancel-and-a-late-payment-split.md).
 
 [The last proofs](../runs/checking-the-proofs.md) were refused, since they showed only that no wallet avoids the split. This one is about any ledger, and says exactly what it leaves.
 
