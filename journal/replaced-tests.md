@@ -1923,6 +1923,8 @@ A receipt holds its whole run, so most now pad with the sender's own settled tra
 
 `a_draft_holds_only_fresh_descriptors_of_the_keys_that_have_the_seats` required that a descriptor with another key be refused as an unknown version. A roster may now change a key. The same descriptor is still refused, since that key did not sign it,
 and the test is named for that. `keys.rs` beside it has the keys that may not take a seat.
+
+TypeScript's "what an unknown committee signed is refused as such…" and a line of Python's `test_wallet.py` required the words "upgrade". The remedy is now to fetch the rosters, so they require that message. Four TypeScript tests pass a network to `new Gateways`.
 ## New networks begin in version 2
 
 Every test that founds a network now runs under lineups, but for those below that say version 1. [The switch](decisions/the-switch.md) says why.

@@ -19,9 +19,8 @@ pub struct Args {
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let client = args.client.connect()?;
-    let state = client
-        .deliver(&verify::read(client.network(), &args.receipt)?)
-        .await?;
+    let receipt = verify::read(&client, &args.receipt).await?;
+    let state = client.deliver(&receipt).await?;
     let prose = match state {
         Delivery::Settled => "Delivered and settled: a quorum read counts it.",
         Delivery::Parked => {

@@ -189,6 +189,7 @@ fn client(config: &mut Config, network: &Arc<Network>) -> Result<Client> {
         config.indexers = peers.indexers;
     }
     let client = Client::new(network.clone(), &peers.gateways)?;
+    let client = crate::options::keeping_rosters(client, &config.network);
     with_tokens(client, &config.gateway_tokens)
 }
 

@@ -18,7 +18,7 @@ pub struct Args {
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let client = args.client.connect()?;
-    let receipt = verify::read(client.network(), &args.receipt)?;
+    let receipt = verify::read(&client, &args.receipt).await?;
     let short = client.shorten(&receipt, args.keys.as_ref()).await?;
     let code = short.to_code();
     out.print(&Shortened { code: code.clone() }, code);

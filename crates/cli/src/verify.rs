@@ -1,4 +1,4 @@
-//! `lantern verify`: checks receipts against the genesis alone, with no connection to anything.
+//! `lantern verify`: checks receipts against the network folder alone, with no connection to anything.
 
 use crate::{
     options::FolderOptions,
@@ -7,9 +7,9 @@ use crate::{
     scanned::{self, Scanned},
     short_keys,
 };
-use anyhow::{Context as _, Result, ensure};
-use lantern_client::short::ShortReceipt;
-use lantern_protocol::{Genesis, Network, Receipt, Transfer, Verify as _};
+use anyhow::{Context as _, Result, anyhow, ensure};
+use lantern_client::{Client, short::ShortReceipt};
+use lantern_protocol::{Genesis, Invalid, Network, Receipt, Transfer, Verified, Verify as _};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -60,18 +60,27 @@ fn print_valid(network: &Network, transfer: &Transfer, details: &str, out: Outpu
     );
 }
 
-/// The receipt in the file at `path`, if it is valid.
-pub fn read(network: &Network, path: &Path) -> Result<Receipt> {
-    check(network, crate::options::read_json(path, "a receipt")?)
+/// The receipt in the file at `path`, if it is valid. The `client` fetches any rosters that it needs.
+pub async fn read(client: &Client, path: &Path) -> Result<Verified<Receipt>> {
+    let receipt: Receipt = crate::options::read_json(path, "a receipt")?;
+    (client.verify(receipt).await).map_err(|invalid| refusal(client.network(), invalid))
 }
 
 fn check(network: &Network, receipt: Receipt) -> Result<Receipt> {
-    receipt.verify(network).with_context(|| {
-        format!(
-            "this receipt proves nothing on {:?}: it was altered, or is from another network. Hand nothing \
-             over for it",
-            network.genesis().name
-        )
-    })?;
+    (receipt.verify(network)).map_err(|invalid| refusal(network, invalid))?;
     Ok(receipt)
+}
+
+/// What to tell the holder of a receipt that is `invalid`.
+fn refusal(network: &Network, invalid: Invalid) -> anyhow::Error {
+    let name = &network.genesis().name;
+    match invalid {
+        Invalid::Committee => anyhow!(
+            "this receipt cannot be checked yet, since it names validators that are newer than the network folder. Hand nothing \
+             over for it. Run `lantern deliver` on it, which also fetches the rosters"
+        ),
+        _ => anyhow!(invalid).context(format!(
+            "this receipt proves nothing on {name:?}: it was altered, or is from another network. Hand nothing over for it"
+        )),
+    }
 }

@@ -3,7 +3,7 @@
 //! A receipt that the books have set aside is kept in the same way, until they have counted it too.
 
 use crate::{Error, Merchant, records::Payment};
-use lantern_protocol::{Bundle, Receipt, Verified, Verify};
+use lantern_protocol::{Bundle, Invalid, Receipt, Verified};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -14,14 +14,17 @@ const AT_ONCE: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_secs(2);
 
 impl Merchant {
-    fn check_receipt(&self, receipt: &Receipt) -> Result<Verified<Bundle>, Error> {
+    async fn check_receipt(&self, receipt: &Receipt) -> Result<Verified<Bundle>, Error> {
         let bundle = Bundle {
             inclusions: vec![receipt.inclusion.clone()],
             certificate: receipt.certificate.clone(),
         };
-        let bundle = (bundle.verified(self.client.network())).or(Err(Error::BadReceipt(
-            "was tampered with, or is from another network",
-        )))?;
+        let bundle = self.client.verify(bundle).await.map_err(|invalid| {
+            Error::BadReceipt(match invalid {
+                Invalid::Committee => "names validators that no gateway has shown",
+                _ => "was tampered with, or is from another network",
+            })
+        })?;
         if receipt.transfer().recipient != self.config.account {
             return Err(Error::BadReceipt("is for a payment to someone else"));
         }
@@ -30,7 +33,12 @@ impl Merchant {
 
     /// Checks `receipt`, and gives it to the books. Says whether they now have its payment.
     async fn count_receipt(&self, receipt: &Receipt) -> Result<bool, Error> {
-        if self.books.record(&[self.check_receipt(receipt)?]).await? > 0 {
+        if self
+            .books
+            .record(&[self.check_receipt(receipt).await?])
+            .await?
+            > 0
+        {
             return Ok(true);
         }
         let id = [Payment::id_of(receipt.transfer().slot()).into()];
@@ -40,7 +48,7 @@ impl Merchant {
 
     /// Records `receipt`, and delivers it, or else sees to it that it will be.
     pub(crate) async fn take_receipt(&self, receipt: &Receipt) -> Result<Payment, Error> {
-        self.check_receipt(receipt)?;
+        self.check_receipt(receipt).await?;
         self.books.owe_delivery(receipt).await?;
         if !self.count_receipt(receipt).await? {
             return Err(Error::CatchingUp);

@@ -11,7 +11,7 @@ mod dismissals;
 mod health;
 mod openapi;
 mod payouts;
-mod short;
+pub(crate) mod short;
 mod statement;
 
 pub use openapi::openapi_json;

@@ -195,6 +195,7 @@ impl Merchant {
         tasks.spawn(keep("late refunds", self.clone(), late_refunds::run));
         tasks.spawn(keep("redelivery", self.clone(), redelivery::run));
         tasks.spawn(keep("receipts", self.clone(), treasury::fetch_receipts));
+        tasks.spawn(keep("short keys", self.clone(), http::short::renew_keys));
         tasks.spawn(keep("vetting", self.clone(), vetting::run));
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
         tasks.spawn(keep("survey", self.clone(), treasury::survey));

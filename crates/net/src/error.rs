@@ -12,7 +12,9 @@ use tokio::time::timeout;
 pub enum Error {
     #[error("the other side does not speak {VERSIONS} of the wire; upgrade the older of the two")]
     Version,
-    #[error("the other side does not hold the key that the genesis names; check peers.toml")]
+    #[error(
+        "the other side does not hold the key of that seat; check peers.toml, or run `lantern roster fetch`"
+    )]
     WrongKey,
     #[error("the other side went silent")]
     Silent,

@@ -172,7 +172,7 @@ def test_an_order_is_paid_once_and_its_receipt_verifies_unless_altered(wallet, n
 
     later = json.loads(receipt.to_json())
     later["certificate"]["header"]["committee"] = 1
-    with pytest.raises(errors.Invalid, match=r"committee.*upgrade"):
+    with pytest.raises(errors.Invalid, match=r"newer than any roster.*fetch the rosters"):
         network.verify_receipt(json.dumps(later))
 
 

@@ -6,7 +6,7 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Address } from "./address.ts";
-import { hex, join, list, optional, u64, type Hex } from "./bytes.ts";
+import { hex, join, list, optional, u16, u64, type Hex } from "./bytes.ts";
 import { hash } from "./crypto.ts";
 import { demand } from "./errors.ts";
 import type { Gateways } from "./gateways.ts";
@@ -60,6 +60,7 @@ interface SignedCredits {
     asked: Hex;
     numbering: Hex;
     read: { root: Hex; place: number } | null;
+    committee?: number;
     places: (number | null)[];
   };
   signature: Hex;
@@ -75,12 +76,15 @@ export function creditsId({ roots, slots }: CreditsQuery): Hex {
   );
 }
 
-export function creditsBytes({ asked, numbering, read, places }: SignedCredits["statement"]): Uint8Array {
+export function creditsBytes(statement: SignedCredits["statement"]): Uint8Array {
+  const { asked, numbering, read, committee = 0, places } = statement;
   return join(
     hex(asked, 32),
     hex(numbering, 16),
     optional(read ?? undefined, ({ root, place }) => join(hex(root, 32), u64(place))),
-    list(places, (place) => optional(place ?? undefined, u64)),
+    u16(places.length),
+    u16(committee),
+    ...places.map((place) => optional(place ?? undefined, u64)),
   );
 }
 
@@ -308,14 +312,13 @@ export class Gaps {
       demand(pages.length <= this.#network.genesis.validators.length, "there are too many answers");
       for (const { signer, statement, signature } of pages) {
         const { asked, read, places } = statement;
-        const root = witnesses.find((it) => it.signer === signer)?.root;
+        const { root, committee } = witnesses.find((it) => it.signer === signer) ?? {};
         if (!read || read.root !== root || heard.has(signer)) continue;
+        // A witness's successor knows nothing of the read.
+        if ((statement.committee ?? 0) !== committee) continue;
         demand(asked === id && places.length === unsure.length, "an answer is to another question");
-        this.#network.verifyClaim("lantern/credits", {
-          signer,
-          statement: creditsBytes(statement),
-          signature,
-        });
+        const claim = { signer, statement: creditsBytes(statement), signature };
+        this.#network.verifyClaim("lantern/credits", claim, committee);
         heard.add(signer);
         for (const [at, place] of places.entries())
           if (typeof place === "number" && place <= read.place) counted.get(signer)!.add(unsure[at]!);

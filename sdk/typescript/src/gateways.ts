@@ -4,11 +4,13 @@
 // is all one case: ask the next. Every request is safe to repeat, so several may be in flight at once.
 // Transfers, which gateways queue, follow retry.ts instead.
 
-import { UnknownCommittee } from "./committee.ts";
+import { committeeIn, UnknownCommittee } from "./committee.ts";
 import { demand, LanternError } from "./errors.ts";
 import { Pulses, type Ask } from "./health.ts";
+import type { Network } from "./network.ts";
 import { BINARY, decodeReceipt } from "./receipt-bytes.ts";
 import type { Receipt } from "./receipt.ts";
+import { ROSTER_PAGE, type ProvedRoster } from "./roster.ts";
 import { Silence } from "./silence.ts";
 import { backoff, lastCall, sleep, within, type Stops } from "./time.ts";
 import type { Equivocation, SignedTransfer } from "./transfer.ts";
@@ -53,6 +55,9 @@ export class Problem extends Error {
   }
 }
 
+/** A gateway serves only those who know that keys have changed. */
+export class KeysChanged extends Error {}
+
 /** The problems that gateways gave before a call failed. */
 export function problemsIn(error: unknown): Problem[] {
   const cause = error instanceof LanternError && error.cause;
@@ -82,6 +87,8 @@ function send(
 async function answerOf<T>(response: Response): Promise<T> {
   if (response.status === 200 && response.headers.get("content-type") === BINARY)
     return decodeReceipt(await bytesOf(response)) as T;
+
+  if (response.status === 426) throw new KeysChanged("validators' keys have changed");
 
   let text = "";
   for await (const chunk of chunks(response)) {
@@ -121,6 +128,12 @@ export function normalUrl(url: string): string {
   return new URL(url).href.replace(/\/+$/, "");
 }
 
+interface Options {
+  tokens?: Record<string, string>;
+  detourMs?: number;
+  areIndexers?: boolean;
+}
+
 export class Gateways {
   readonly pulses: Pulses;
   /** The one that answered last comes first. */
@@ -129,7 +142,13 @@ export class Gateways {
   readonly #tokens: [gateway: string, token: string][];
   readonly #silences: [gateway: string, Silence][];
 
-  constructor(urls: string[], tokens: Record<string, string> = {}, detourMs?: number) {
+  readonly #network: Network;
+  /** Indexers are not told which committee the client knows. */
+  readonly #areIndexers: boolean;
+
+  constructor(network: Network, urls: string[], options: Options = {}) {
+    const { tokens = {}, detourMs, areIndexers = false } = options;
+    [this.#network, this.#areIndexers] = [network, areIndexers];
     if (urls.length === 0) throw new RangeError("A client needs at least one gateway.");
     this.#urls = [...new Set(urls.map(normalUrl))];
     this.pulses = new Pulses(this.#urls, this.#pulse, detourMs);
@@ -159,6 +178,38 @@ export class Gateways {
   /** The same, for a route that gives a receipt. A gateway that answers in JSON all the same is understood. */
   requestReceipt(url: string, signal: AbortSignal, body?: unknown): Promise<Receipt> {
     return this.#request(url, { ...this.headers(url), accept: BINARY }, signal, body);
+  }
+
+  /** `url`, which now says that keys are known to have changed, if they have. */
+  knowing(url: string): string {
+    const { committee } = this.#network;
+    if (committee === 0 || this.#areIndexers) return url;
+    return `${url}${url.includes("?") ? "&" : "?"}committee=${committee}`;
+  }
+
+  /** Takes in the rosters that the server of `url` has. They bear a quorum's signatures. */
+  async followRosters(url: string, signal: AbortSignal): Promise<void> {
+    const network = this.#network;
+    const [server] = this.#serverOf(url);
+    try {
+      for (let after = -ROSTER_PAGE; network.roster >= after + ROSTER_PAGE;) {
+        after = network.roster;
+        const page = `${server}/v1/rosters?after=${after}`;
+        const { rosters } = await this.#exchange<{ rosters: ProvedRoster[] }>(
+          page,
+          this.headers(page),
+          signal,
+        );
+        network.follow(rosters.slice(0, ROSTER_PAGE));
+      }
+    } finally {
+      await network.saved();
+    }
+  }
+
+  /** The same, if its `answer` names a committee that is newer than any known. */
+  async learnOf(answer: unknown, url: string, signal: AbortSignal): Promise<void> {
+    if (committeeIn(answer) > this.#network.roster) await this.followRosters(url, signal);
   }
 
   get urls(): readonly string[] {
@@ -225,8 +276,33 @@ export class Gateways {
     });
   }
 
-  #request<T>(url: string, headers: Record<string, string>, signal: AbortSignal, body?: unknown): Promise<T> {
-    const [, silence] = this.#silences.find(([gateway]) => url.startsWith(`${gateway}/v1/`))!;
+  async #request<T>(
+    url: string,
+    headers: Record<string, string>,
+    signal: AbortSignal,
+    body?: unknown,
+  ): Promise<T> {
+    await this.#network.loaded();
+    const ask = () => this.#exchange<T>(this.knowing(url), headers, signal, body);
+    const answer = await ask().catch((error) => {
+      if (!(error instanceof KeysChanged)) throw error;
+      return this.followRosters(url, signal).then(ask);
+    });
+    await this.learnOf(answer, url, signal);
+    return answer;
+  }
+
+  #serverOf(url: string): [gateway: string, Silence] {
+    return this.#silences.find(([gateway]) => url.startsWith(`${gateway}/v1/`))!;
+  }
+
+  #exchange<T>(
+    url: string,
+    headers: Record<string, string>,
+    signal: AbortSignal,
+    body?: unknown,
+  ): Promise<T> {
+    const [, silence] = this.#serverOf(url);
     return silence.outlast((it) => send(url, headers, it, body), answerOf<T>, signal);
   }
 

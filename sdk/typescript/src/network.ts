@@ -3,11 +3,13 @@
 // The genesis is the one thing that a client trusts. Ship it with your program, or pin its id.
 
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
-import { addressBytes, type Address } from "./address.ts";
+import { addressBytes, toAddress, type Address } from "./address.ts";
 import { bool, decimal, hex, join, list, text, u8, u16, u32, u64, type Decimal, type Hex } from "./bytes.ts";
+import { UnknownCommittee } from "./committee.ts";
 import { hash, isWeak, underDomain } from "./crypto.ts";
 import { demand, judge, LanternError } from "./errors.ts";
-import { openingBallot, rosterId, type ProvedRoster } from "./roster.ts";
+import type { Store } from "./outbox.ts";
+import { openingBallot, rosterId, withoutPadding, type ProvedRoster, type Roster } from "./roster.ts";
 import { Signer } from "./signer.ts";
 
 /** The contents of `genesis.json`. */
@@ -38,6 +40,8 @@ const BASE_DEPTH = 16;
 const MAX_DEPTH = 4096;
 /** The version of the rules that brought in lanes. */
 const THAWS = 1;
+/** The one from which a roster can change keys. */
+const LINEUPS = 2;
 const CHECKS_AT_ONCE = 8;
 const WRONG_SIGNATURE = "a signature is wrong, or was made for another network";
 
@@ -55,6 +59,13 @@ export interface Claim {
   signature: Hex;
 }
 
+/** Who holds a seat. Its `generation` is how many keys the seat had before. */
+interface Holder {
+  key: Address;
+  signer: Signer;
+  generation: number;
+}
+
 export class Network {
   readonly genesis: Genesis;
   /** The hash of the genesis. Every signature covers it. */
@@ -63,7 +74,11 @@ export class Network {
   readonly quorum: number;
   /** How many validators may lie. */
   readonly faults: number;
-  readonly #signers: Signer[];
+  /** The holders of the seats, by the number of each roster that has changed any. */
+  readonly #committees = new Map<number, Holder[]>();
+  readonly #rosters: ProvedRoster[] = [];
+  /** Each store that keeps the rosters, with the reading of those that it had. */
+  readonly #stores = new Map<Store, Promise<void>>();
   /** The checks that `quickly` has put off, while its function runs. */
   #putOff?: (() => Promise<boolean>)[];
   /** The newest roster that is known to be open. */
@@ -77,7 +92,10 @@ export class Network {
     demand(id === undefined || id === this.id, "this is the genesis of another network");
     const addresses = genesis.validators.map(({ key }) => key);
     const keys = addresses.map(addressBytes);
-    this.#signers = keys.map((key) => new Signer(key));
+    this.#committees.set(
+      0,
+      addresses.map((key) => holder(key, 0)),
+    );
     demand(addresses.length >= 4 && addresses.length <= 1024, "a committee has 4 to 1,024 validators");
     demand(new Set(addresses).size === addresses.length, "a validator is listed twice");
     demand(!keys.some(isWeak), "a validator's key has small order");
@@ -102,10 +120,54 @@ export class Network {
     return this.#open.number;
   }
 
+  /** The number of the newest committee that is known, which is that of the last roster to change a key. */
+  get committee(): number {
+    return [...this.#committees.keys()].pop()!;
+  }
+
+  /** For each committee, newest first: how many keys each seat had had before. */
+  get generations(): number[][] {
+    return [...this.#committees.values()].reverse().map((all) => all.map((it) => it.generation));
+  }
+
+  /** Takes in the rosters that `store` has, and from now on saves there those that change a key. Wallets and tills do this. */
+  keepRosters(store: Store): Promise<void> {
+    const load = async () => {
+      // Each is saved after those before it.
+      for (let number = 1; ; number++) {
+        const saved = await store.read(`${this.id}/rosters`, `${number}`);
+        if (saved === undefined) return this.#saveTo(store);
+        this.follow([saved as ProvedRoster]);
+      }
+    };
+    // They are only a copy, and gateways have them too.
+    if (!this.#stores.has(store))
+      this.#stores.set(
+        store,
+        load().catch(() => {}),
+      );
+    return this.#stores.get(store)!;
+  }
+
+  /** Resolves once every store's rosters have been taken in. */
+  async loaded(): Promise<void> {
+    await Promise.all(this.#stores.values());
+  }
+
+  /** Resolves once every store has the rosters, or has failed to save them. */
+  async saved(): Promise<void> {
+    await Promise.allSettled([...this.#stores.keys()].map((store) => this.#saveTo(store)));
+  }
+
+  async #saveTo(store: Store): Promise<void> {
+    for (const proved of this.#rosters.slice(0, this.committee))
+      await store.create(`${this.id}/rosters`, `${proved.roster.number}`, proved);
+  }
+
   /** Verifies and takes in the `rosters` of a gateway or of `rosters.json`. Those that it has already are passed over. */
   follow(rosters: ProvedRoster[]): void {
     judge(() => {
-      for (const { roster, turn, step, signatures } of rosters) {
+      for (const { roster, turn, step, signatures, committee = 0 } of rosters) {
         const { number, previous, protocol } = roster;
         if (number <= this.roster) continue;
         const isNext = number === this.roster + 1 && previous === this.#open.id;
@@ -113,13 +175,33 @@ export class Network {
           isNext && protocol >= this.#open.protocol && step === "open",
           "this is not the next open roster",
         );
+        demand(committee === this.committee, "only the committee in office chooses a roster");
         const id = rosterId(roster);
-        const statement = openingBallot(id, turn);
+        const statement = openingBallot(id, turn, committee);
         const claims = signatures.map(({ signer, signature }) => ({ signer, statement, signature }));
-        this.verifyQuorum("lantern/ballot", claims);
+        this.verifyQuorum("lantern/ballot", claims, committee);
+        this.#seat(roster);
         this.#open = { number, id, protocol };
+        this.#rosters.push(withoutPadding({ roster, turn, step, signatures, committee }));
       }
     });
+  }
+
+  /** Forms the committee of the next `roster`, if that changes a key. */
+  #seat({ number, descriptors }: Roster): void {
+    const holders = [...this.#committees.get(this.committee)!];
+    const used = new Set([...this.#committees.values()].flat().map(({ key }) => key));
+    let changed = 0;
+    for (const { seat, member } of descriptors) {
+      const [key, before] = [toAddress(addressBytes(member.key)), holders[seat]];
+      demand(before, "a seat is not in the committee");
+      if (key === before.key) continue;
+      demand(!used.has(key) && !isWeak(addressBytes(key)), "a new key has had a seat, or has small order");
+      demand(++changed <= this.faults && this.#open.protocol >= LINEUPS, "it changes too many keys");
+      holders[seat] = holder(key, before.generation + 1);
+      used.add(key);
+    }
+    if (changed > 0) this.#committees.set(number, holders);
   }
 
   /** What is signed for `statement`, on this network and no other. */
@@ -128,18 +210,41 @@ export class Network {
   }
 
   /** Checks a quorum of claims. Signers come in rising order, so that none can count twice. */
-  verifyQuorum(domain: string, claims: Claim[]): void {
+  verifyQuorum(domain: string, claims: Claim[], committee = 0): void {
     demand(claims.length >= this.quorum, "fewer than a quorum of validators signed it");
     let previous = -1;
     for (const claim of claims) {
-      this.verifyClaim(domain, claim);
+      this.verifyClaim(domain, claim, committee);
       demand(claim.signer > previous, "the signers are out of order, or one is repeated");
       previous = claim.signer;
     }
   }
 
-  verifyClaim(domain: string, { signer, statement, signature }: Claim): void {
-    const member = Number.isInteger(signer) && this.#signers[signer];
+  /** The same for what they say of the present. Only the newest committee may, since retired keys can fall into any hands. */
+  verifyFresh(domain: string, claims: Claim[], committee = 0): void {
+    this.#holders(committee);
+    demand(committee === this.committee, "it is signed by validators whose keys have since changed");
+    this.verifyQuorum(domain, claims, committee);
+  }
+
+  /** Checks a claim that names no committee, and says which of its seat's keys signed it. */
+  generationOf(domain: string, { signer, statement, signature }: Claim): number {
+    const signed = [underDomain(domain, this.message(statement)), hex(signature, 64)] as const;
+    const holders = new Set([...this.#committees.values()].reverse().map((all) => all[signer]));
+    demand(Number.isInteger(signer) && !holders.has(undefined), "a signer is not in the committee");
+    const found = [...holders].find((it) => it!.signer.signed(...signed));
+    demand(found, WRONG_SIGNATURE);
+    return found.generation;
+  }
+
+  #holders(committee: number): Holder[] {
+    const holders = this.#committees.get(committee);
+    if (!holders) throw new UnknownCommittee();
+    return holders;
+  }
+
+  verifyClaim(domain: string, { signer, statement, signature }: Claim, committee = 0): void {
+    const member = Number.isInteger(signer) && this.#holders(committee)[signer]?.signer;
     demand(member, "a signer is not in the committee");
     const signed = [underDomain(domain, this.message(statement)), hex(signature, 64)] as const;
     if (this.#putOff) this.#putOff.push(() => member.signedSoon(...signed));
@@ -203,6 +308,11 @@ export class Network {
   formatMoney(amount: bigint | Decimal): string {
     return `${this.formatAmount(amount)} ${this.genesis.asset ?? ""}`.trim();
   }
+}
+
+function holder(address: Address, generation: number): Holder {
+  const key = addressBytes(address);
+  return { key: toAddress(key), signer: new Signer(key), generation };
 }
 
 export function checkAmount(amount: bigint): bigint {

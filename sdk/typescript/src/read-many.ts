@@ -67,9 +67,10 @@ export function verifyManyRead(
       answers.push([...counters]);
       return { signer, statement: join(leavesBytes(proof), root), signature };
     });
-    network.verifyQuorum(
+    network.verifyFresh(
       "lantern/readout",
       claims.sort((a, b) => a.signer - b.signer),
+      proof.committee,
     );
     return counters.map((it, at) => summarise(changed.has(at) ? answers.map((all) => all[at]!) : [it]));
   });

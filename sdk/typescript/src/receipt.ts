@@ -196,5 +196,5 @@ function checkVotes(network: Network, { header, votes }: Certificate): void {
     const end = list(shortfalls, ({ run, accepted }) => join(u16(run), u16(accepted)));
     return { signer: voter, statement: join(start, end), signature };
   });
-  network.verifyQuorum("lantern/vote", claims);
+  network.verifyQuorum("lantern/vote", claims, header.committee);
 }

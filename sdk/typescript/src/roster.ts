@@ -1,4 +1,4 @@
-// Rosters: what operators have changed since the genesis. A client needs only the version of the rules from them.
+// Rosters: what operators have changed since the genesis. They give the version of the rules, and the keys that hold the seats.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { addressBytes, type Address } from "./address.ts";
@@ -30,6 +30,8 @@ export interface ProvedRoster {
   turn: number;
   step: string;
   signatures: { signer: number; signature: Hex }[];
+  /** The number of the committee that signed, unless that is the genesis's. */
+  committee?: number;
 }
 
 export function rosterId({ number, previous, protocol, descriptors }: Roster): Hex {
@@ -47,6 +49,17 @@ export function rosterId({ number, previous, protocol, descriptors }: Roster): H
 }
 
 /** The statement that opens the roster with this `id`. */
-export function openingBallot(id: Hex, turn: number): Uint8Array {
-  return join(u64(turn), u8(OPEN), hex(id, 32));
+export function openingBallot(id: Hex, turn: number, committee = 0): Uint8Array {
+  const lineup = committee === 0 ? [] : [new Uint8Array(8).fill(0xff), u16(committee), new Uint8Array(32)];
+  return join(...lineup, u64(turn), u8(OPEN), hex(id, 32));
+}
+
+/** A verified roster, without whatever a server has added that no signature covers. */
+export function withoutPadding(proved: ProvedRoster): ProvedRoster {
+  const { number, previous, protocol, descriptors } = proved.roster;
+  const bare = descriptors.map(({ seat, member: { name, key }, endpoint, extension, signature }) => {
+    return { seat, member: { name, key }, endpoint, extension, signature };
+  });
+  const signatures = proved.signatures.map(({ signer, signature }) => ({ signer, signature }));
+  return { ...proved, roster: { number, previous, protocol, descriptors: bare }, signatures };
 }

@@ -27,10 +27,12 @@ type KeyPoint = typeof bls.G2.Point.BASE;
 interface Checked {
   signer: number;
   key: Hex;
+  /** How many keys the seat had before the one that certified it. It is left out if none. */
+  generation?: number;
   point?: KeyPoint;
 }
 
-/** Keys that have been checked against one network's committee. */
+/** Keys that have been checked against one network's committees. */
 export class ShortKeys {
   readonly network: Network;
   readonly #seats: Checked[][];
@@ -46,29 +48,33 @@ export class ShortKeys {
   static async open(network: Network, store: Store): Promise<ShortKeys> {
     const keys = new ShortKeys(network);
     keys.#store = store;
+    await network.keepRosters(store);
     for (const name of await store.list(keys.#folder))
       keys.#add((await store.read(keys.#folder, name)) as Checked);
     return keys;
   }
 
-  /** How many validators it has a key of. */
+  /** How many of the newest committee it has a key of. */
   get seats(): number {
-    return this.#seats.filter((keys) => keys.length > 0).length;
+    return this.#inOffice.filter((keys) => keys.length > 0).length;
   }
 
   /** Checks and adds those of `keys` that are new. If any of those is invalid, it adds none. */
   async learn(keys: CertifiedKey[]): Promise<void> {
     for (const checked of judge(() => this.#check(keys))) {
       if (!this.#wants(checked)) continue;
-      const { signer, key } = checked;
-      await this.#store?.create(this.#folder, `${signer}-${key.slice(0, 64)}`, { signer, key });
+      const { signer, key, generation } = checked;
+      const [name, saved] = [`${signer}-${key.slice(0, 64)}`, { signer, key }];
+      if (generation)
+        await this.#store?.create(this.#folder, `${name}-${generation}`, { ...saved, generation });
+      else await this.#store?.create(this.#folder, name, saved);
       this.#add(checked);
     }
   }
 
   /** The `keys` for the link of the sale with this `reference`. A payer who passes them on gets a receipt that these verify. */
   hints(reference: Hex): string {
-    return hintsCode(this.#seats.map(([first]) => (first ? hint(first.key, hex(reference, 16)) : 0)));
+    return hintsCode(this.#inOffice.map(([first]) => (first ? hint(first.key, hex(reference, 16)) : 0)));
   }
 
   /**
@@ -84,9 +90,14 @@ export class ShortKeys {
     demand(signers.filter(Boolean).length >= network.quorum, "fewer than a quorum of validators signed it");
 
     const [sum, wanted] = [hex(signature, 48), hints === undefined ? undefined : parseHints(hints)];
-    const points = signers.flatMap((named, seat) => {
-      if (named === 0) return [];
-      const found = this.#seats[seat]!.find(({ key }) => hint(key, sum) === named);
+    const named = (seats: Checked[][], seat: number) =>
+      seats[seat]!.find(({ key }) => hint(key, sum) === signers[seat]);
+    // It names no committee. But its signers must all have sat in one, since each has liars of its own.
+    const committees = network.generations.map((generations) => this.#of(generations));
+    const seats = committees.find((it) => signers.every((hint, seat) => hint === 0 || named(it, seat)));
+    const points = signers.flatMap((isSigner, seat) => {
+      if (!isSigner) return [];
+      const found = seats && named(seats, seat);
       if (!found || (wanted && wanted[seat] !== hint(found.key, hex(transfer.reference, 16))))
         throw new LanternError("unknown_key");
       found.point ??= bls.G2.Point.fromBytes(hex(found.key, 96));
@@ -106,8 +117,19 @@ export class ShortKeys {
     return `${this.network.id}/short-keys/${this.network.genesis.epoch}`;
   }
 
-  #wants({ signer, key }: Checked): boolean {
-    const known = this.#seats[signer]!;
+  /** The keys of the committee whose seats are at these `generations`. */
+  #of(generations: number[]): Checked[][] {
+    return this.#seats.map((keys, seat) =>
+      keys.filter(({ generation = 0 }) => generation === generations[seat]),
+    );
+  }
+
+  get #inOffice(): Checked[][] {
+    return this.#of(this.network.generations[0]!);
+  }
+
+  #wants({ signer, key, generation = 0 }: Checked): boolean {
+    const known = this.#seats[signer]!.filter((it) => (it.generation ?? 0) === generation);
     return known.length < KEYS_PER_SEAT && known.every((it) => it.key !== key);
   }
 
@@ -116,15 +138,20 @@ export class ShortKeys {
   }
 
   #check(keys: CertifiedKey[]): Checked[] {
-    demand(keys.length <= KEYS_PER_SEAT * this.#seats.length, "it lists too many keys");
-    const news = keys.filter(({ signer, statement }) => this.#wants({ signer, key: statement.key }));
+    const newest = this.network.generations[0]!;
+    const holders = newest.reduce((sum, generation) => sum + generation + 1, 0);
+    demand(keys.length <= KEYS_PER_SEAT * holders, "it lists too many keys");
+    const isKnown = (signer: number, key: Hex) => this.#seats[signer]!.some((it) => it.key === key);
+    const news = keys.filter(({ signer, statement: { key } }) =>
+      newest[signer] === 0 ? this.#wants({ signer, key }) : !isKnown(signer, key),
+    );
     const proofs = news.map(({ signer, statement: { epoch, key, possession }, signature }) => {
       demand(epoch === this.network.genesis.epoch, "a key is for another committee");
       const statement = join(u64(epoch), hex(key, 96), hex(possession, 48));
-      this.network.verifyClaim("lantern/short-key", { signer, statement, signature });
+      const generation = this.network.generationOf("lantern/short-key", { signer, statement, signature });
       const point = bls.G2.Point.fromBytes(hex(key, 96));
       demand(!point.is0(), "a key is the identity");
-      return { signer, key, point, possession };
+      return { signer, key, generation, point, possession };
     });
     demand(proofs.length === 0 || arePossessed(proofs), "a key has no proof of possession");
     return proofs;

@@ -22,7 +22,8 @@ test("a browser makes one preflight for many posts (Z3203)", async (t) => {
   const page = await (await launch(t)).newPage();
   await page.goto(await serve(t, async (_, response) => response.end("A wallet")));
   await page.addScriptTag({ content: outputFiles[0]!.text });
-  const post = `new sdk.Gateways(["${gateway}"]).request("${gateway}/v1/reads", AbortSignal.timeout(120000), {})`;
+  const network = "{ committee: 0, roster: 0, loaded() {} }";
+  const post = `new sdk.Gateways(${network}, ["${gateway}"]).request("${gateway}/v1/reads", AbortSignal.timeout(120000), {})`;
   for (let count = 0; count < 3; count++) await page.evaluate(post);
   assert.deepEqual(methods, ["OPTIONS", "POST", "POST", "POST"]);
 });

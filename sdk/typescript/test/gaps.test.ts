@@ -135,7 +135,7 @@ describe("a payment on its way is not called missing (Z800)", { concurrency: tru
       return response.end(JSON.stringify({ leaf: 0, leaves: 2, counters, witnesses }));
     });
     const accounts = new Set([carol.address, alice.address]);
-    const gaps: Gaps = new Gaps(network, new Gateways([url]), accounts, { opening: 0n });
+    const gaps: Gaps = new Gaps(network, new Gateways(network, [url]), accounts, { opening: 0n });
     gaps.check("oldest");
     return (await gaps.verdicts(t.signal).next()).value.missing;
   }

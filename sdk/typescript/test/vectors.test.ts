@@ -215,7 +215,7 @@ test("what an unknown committee signed is refused as such, and cannot pass for t
     () => verifyManyRead(network, { nonce, accounts: [account] }, many),
     () => verifyUndecided(network, vectors.query, pages[0].statement.after, pages),
   ];
-  for (const check of checks) assert.throws(check, { code: "invalid", message: /committee.*Upgrade/ });
+  for (const check of checks) assert.throws(check, { code: "invalid", message: /committee.*not known/ });
 
   const named = [receipt.json.certificate.header, read, many, ...pages.map((it: any) => it.statement.lineup)];
   for (const it of named) it.committee = 0;

@@ -22,7 +22,8 @@ impl Client {
         let nonce = Nonce(lantern_protocol::entropy::fresh());
         let query = Query { nonce, account };
         let (_, proof) = self.prove(query).await?;
-        Ok(Reckoning::new(&self.network, &query, &proof).expect("it has just been verified"))
+        // Keys may have changed in this very moment.
+        Ok(Reckoning::new(&self.network, &query, &proof)?)
     }
 
     /// Asks validators which of `slots` the read counted, and where they stood. Says whether any answered for all of

@@ -29,7 +29,7 @@ impl Client {
         let path = &format!("/v1/accounts/{sender}/receipts/{sequence}?earliest=true");
         let attempt = |gateway: Gateway| async move {
             let receipt = gateway.receipt(gateway.request(path)).await?;
-            self.check_receipt(&gateway, receipt, slot)
+            self.check_receipt(&gateway, receipt, slot).await
         };
         self.race(self.hedge, attempt)
             .await

@@ -167,6 +167,9 @@ impl Feed {
         // Each bundle costs a quorum of signatures, and the gateway chooses how many there are.
         loop {
             yield_now().await;
+            if let Some(next) = unverified.as_slice().first() {
+                gateway.learn_of(next.certificate.header.committee).await?;
+            }
             let Some(bundle) = unverified.next() else {
                 break;
             };

@@ -1,6 +1,6 @@
 //! One gateway, over HTTP. Whatever it sends is bounded in size, and none of it is checked here.
 
-use super::{connections::Connections, record::Record};
+use super::{connections::Connections, record::Record, rosters::Follower};
 use crate::{Error, Hint, UrlKind};
 use lantern_protocol::{
     Equivocation, Receipt, SignedTransfer,
@@ -64,13 +64,19 @@ pub fn keep_weightier(kept: &mut Hint, new: Hint) {
 pub struct Gateway {
     pub url: Arc<str>,
     pub record: Record,
+    pub(super) follower: Arc<Follower>,
+    /// Indexers are not told which committee the client knows.
+    is_indexer: bool,
     connections: Arc<Connections>,
     /// Marked as sensitive, so that `Debug` does not show it.
     authorization: Option<HeaderValue>,
 }
 
 impl Gateway {
-    pub fn all(urls: &[impl AsRef<str>]) -> Result<Vec<Self>, Error> {
+    pub(super) fn all(
+        urls: &[impl AsRef<str>],
+        follower: &Arc<Follower>,
+    ) -> Result<Vec<Self>, Error> {
         let urls: Vec<_> = urls
             .iter()
             .map(|url| url.as_ref().trim_end_matches('/'))
@@ -94,10 +100,21 @@ impl Gateway {
             .map(|(&url, record)| Self {
                 record,
                 url: url.into(),
+                follower: follower.clone(),
+                is_indexer: false,
                 connections: clients[&UrlKind::of(url)].clone(),
                 authorization: None,
             })
             .collect())
+    }
+
+    /// The same server, as an indexer of the client that has this `follower`.
+    pub(super) fn as_indexer(&self, follower: &Arc<Follower>) -> Self {
+        Self {
+            follower: follower.clone(),
+            is_indexer: true,
+            ..self.clone()
+        }
     }
 
     /// From now on, sends `token` with each request.
@@ -175,7 +192,22 @@ impl Gateway {
     }
 
     /// The response to `request`, whatever its status.
-    pub async fn respond(&self, mut request: RequestBuilder) -> Result<Response, Miss> {
+    pub async fn respond(&self, request: RequestBuilder) -> Result<Response, Miss> {
+        let committee = || Some(self.follower.network.committee().number()).filter(|&it| it > 0);
+        // Once keys have changed, a gateway serves only those who say that they know.
+        if let Some(again) = request.try_clone().filter(|_| committee().is_none()) {
+            let response = self.exchange(again).await?;
+            if response.status() != StatusCode::UPGRADE_REQUIRED {
+                return Ok(response);
+            }
+            self.follow_rosters().await?;
+        }
+        let committee = committee().filter(|_| !self.is_indexer);
+        self.exchange(request.query(&[("committee", committee)]))
+            .await
+    }
+
+    pub(super) async fn exchange(&self, mut request: RequestBuilder) -> Result<Response, Miss> {
         if let Some(header) = &self.authorization {
             request = request.header(AUTHORIZATION, header.clone());
         }

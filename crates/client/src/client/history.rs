@@ -6,6 +6,7 @@
 use super::{
     Client, Counted,
     gateway::{Gateway, Miss},
+    rosters::Follower,
 };
 use crate::Error;
 use lantern_protocol::{
@@ -62,12 +63,21 @@ impl History {
         network: impl Into<Arc<Network>>,
         indexers: &[impl AsRef<str>],
     ) -> Result<Self, Error> {
+        Self::following(&Follower::new(network.into()), indexers)
+    }
+
+    pub(super) fn following(
+        follower: &Arc<Follower>,
+        indexers: &[impl AsRef<str>],
+    ) -> Result<Self, Error> {
         if indexers.is_empty() {
             return Err(Error::NoIndexer);
         }
+        let client = Client::new(follower.network.clone(), indexers)?;
         Ok(Self(Client {
             has_pulses: false,
-            ..Client::new(network, indexers)?
+            gateways: (client.gateways.iter().map(|it| it.as_indexer(follower))).collect(),
+            ..client
         }))
     }
 
@@ -101,7 +111,12 @@ impl History {
             ..search.clone()
         };
         let attempt = |indexer: Gateway| async move {
-            let page = query(&indexer, "/v1/transfers", search).await?;
+            let page: Page = query(&indexer, "/v1/transfers", search).await?;
+            let committees = page
+                .bundles
+                .iter()
+                .map(|it| it.certificate.header.committee);
+            indexer.learn_of(committees.max().unwrap_or(0)).await?;
             check_page(&self.0.network, search, page).map_err(|why| indexer.lied(why))
         };
         self.ask(attempt).await
@@ -120,6 +135,9 @@ impl History {
             if receipt.transfer().id() != id {
                 return Err(indexer.lied("the receipt is for another transfer"));
             }
+            indexer
+                .learn_of(receipt.certificate.header.committee)
+                .await?;
             let verified = receipt.verified(&self.0.network);
             verified.map_err(|invalid| indexer.lied(invalid))
         };

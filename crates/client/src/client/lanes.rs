@@ -54,9 +54,10 @@ impl Client {
     ) -> Result<(LaneBalance, LaneProof), Error> {
         let attempt = |gateway: Gateway| async move {
             let proof: LaneProof = gateway.post("/v1/reads/lane", &query).await?;
-            (proof.verify(&self.network, &query))
-                .map(|balance| (balance, proof))
-                .map_err(|invalid| gateway.lied(invalid))
+            let balance = gateway
+                .check(|| proof.verify(&self.network, &query))
+                .await?;
+            Ok((balance, proof))
         };
         (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
     }

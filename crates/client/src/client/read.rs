@@ -82,7 +82,7 @@ impl Client {
         let (query, network) = (&query, &self.network);
         let attempt = |gateway: Gateway| async move {
             let proof: ManyProof = gateway.post("/v1/reads/many", query).await?;
-            (proof.verify(network, query)).map_err(|invalid| gateway.lied(invalid))
+            gateway.check(|| proof.verify(network, query)).await
         };
         (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
     }
@@ -91,10 +91,10 @@ impl Client {
     pub(crate) async fn prove(&self, query: Query) -> Result<(Balance, ReadProof), Error> {
         let attempt = |gateway: Gateway| async move {
             let proof: ReadProof = gateway.post("/v1/reads", &query).await?;
-            proof
-                .verify(&self.network, &query)
-                .map(|balance| (balance, proof))
-                .map_err(|invalid| gateway.lied(invalid))
+            let balance = gateway
+                .check(|| proof.verify(&self.network, &query))
+                .await?;
+            Ok((balance, proof))
         };
         self.race(2 * self.hedge, attempt)
             .await
@@ -130,7 +130,9 @@ impl Client {
         let attempt = |gateway: Gateway| async move {
             let pages: Vec<Signed<UndecidedPage>> =
                 gateway.post("/v1/reads/undecided", &asked).await?;
-            UndecidedPage::verify_quorum(&self.network, &pages).map_err(|it| gateway.lied(it))?;
+            gateway
+                .check(|| UndecidedPage::verify_quorum(&self.network, &pages))
+                .await?;
             let pages = Vec::from_iter(pages.into_iter().map(|it| it.statement));
             let answers = |page: &UndecidedPage| (page.query, page.after) == (asked.query, after);
             match pages.iter().all(answers) {

@@ -1,24 +1,75 @@
-//! Asking whether a network which was founded before lanes has switched them on, as it must before it runs this release.
+//! Following the rosters, which say whose signatures count, and whether frozen accounts can thaw.
 //!
-//! It takes a quorum's word, and every gateway is asked, so one can neither forge nor hide it.
+//! They bear a quorum's word, so no server can forge one. A client asks for them only once it has a reason: a proof names a committee
+//! that it does not know, or a gateway says that keys have changed.
 
 use super::{
     Client,
     gateway::{Gateway, Miss},
 };
-use lantern_protocol::{ProvedRoster, Rosters, api::RosterList};
+use lantern_protocol::{Invalid, Network, ProvedRoster, Verified, Verify, api::RosterList};
+use reqwest::StatusCode;
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
 use tokio::sync::Notify;
 
+/// A client's network, and who is told when its keys have changed.
+pub(super) struct Follower {
+    pub network: Arc<Network>,
+    keeper: OnceLock<Keeper>,
+}
+
+type Keeper = Box<dyn Fn(&Network) + Send + Sync>;
+
+impl Follower {
+    pub fn new(network: Arc<Network>) -> Arc<Self> {
+        let keeper = OnceLock::new();
+        Arc::new(Self { network, keeper })
+    }
+}
+
+impl fmt::Debug for Follower {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Follower")
+    }
+}
+
 impl Client {
+    /// Calls `keep` whenever this client has learnt that keys have changed. It should save [`Network::rosters`], as
+    /// `NetworkFolder::keep_rosters` does, so that no later start takes a read from keys that have been replaced.
+    pub fn keeping_rosters(self, keep: impl Fn(&Network) + Send + Sync + 'static) -> Self {
+        self.follower.keeper.get_or_init(|| Box::new(keep));
+        self
+    }
+
+    /// Verifies a `proof` that came from elsewhere. If its signers are newer than any that are known, it asks for the rosters.
+    pub async fn verify<T: Verify + Clone + Sync>(&self, proof: T) -> Result<Verified<T>, Invalid> {
+        let verdict = || proof.clone().verified(&self.network);
+        match verdict() {
+            Err(Invalid::Committee) => {}
+            verdict => return verdict,
+        }
+        self.follow_until(|| proof.verify(&self.network) != Err(Invalid::Committee))
+            .await;
+        verdict()
+    }
+
     /// Whether frozen accounts can thaw. Unless that is known already, it asks its gateways for the rosters.
     pub async fn can_thaw(&self) -> bool {
-        if self.network.thaws() {
-            return true;
+        if !self.network.thaws() {
+            self.follow_until(|| self.network.thaws()).await;
         }
-        let learnt = &Notify::new();
-        let ask = |gateway| async move {
-            let outcome = self.follow_rosters_at(gateway).await;
-            if self.network.thaws() {
+        self.network.thaws()
+    }
+
+    /// Asks every gateway for the rosters, so that none can hide one. It stops waiting once that `is_enough`.
+    async fn follow_until(&self, is_enough: impl Fn() -> bool + Sync) {
+        let (learnt, is_enough) = (&Notify::new(), &is_enough);
+        let ask = |gateway: Gateway| async move {
+            let outcome = gateway.follow_rosters().await;
+            if is_enough() {
                 learnt.notify_one();
             }
             outcome
@@ -27,26 +78,59 @@ impl Client {
             _ = self.ask_any(ask) => {}
             () = learnt.notified() => {}
         }
-        self.network.thaws()
     }
+}
 
-    async fn follow_rosters_at(&self, gateway: Gateway) -> Result<(), Miss> {
+impl Gateway {
+    /// Takes in the rosters that this server has and the client lacks.
+    pub(super) async fn follow_rosters(&self) -> Result<(), Miss> {
+        let Follower { network, keeper } = &*self.follower;
         loop {
-            let mut rosters: Rosters = self.rosters.borrow().clone();
-            let after = rosters.number();
-            let list: RosterList = gateway.get(&format!("/v1/rosters?after={after}")).await?;
-            let is_last = list.rosters.len() < ProvedRoster::PAGE;
-            (rosters.extend(&self.network, list.rosters)).map_err(|it| gateway.lied(it))?;
+            let before = network.rosters();
+            let request = self.request(&format!("/v1/rosters?after={}", before.number()));
+            let response = self.exchange(request).await?;
+            if response.status() != StatusCode::OK {
+                return Err(self.problem(response).await);
+            }
+            let RosterList { mut rosters } = self.body(response).await?;
+            rosters.truncate(ProvedRoster::PAGE);
+            let verdict = network.learn(rosters);
 
-            self.network.follow(&rosters);
-            self.rosters.send_modify(|known| {
-                if rosters.rank() > known.rank() {
-                    *known = rosters;
-                }
-            });
-            if is_last || self.network.thaws() {
+            let now = network.rosters();
+            if let Some(keep) = keeper
+                .get()
+                .filter(|_| now.committee() != before.committee())
+            {
+                keep(network);
+            }
+            verdict.map_err(|invalid| self.lied(invalid))?;
+            if usize::from(now.number() - before.number()) < ProvedRoster::PAGE {
                 return Ok(());
             }
         }
+    }
+
+    /// Asks for the rosters, if this server has shown a proof by a `committee` that is newer than any known.
+    pub(super) async fn learn_of(&self, committee: u16) -> Result<(), Miss> {
+        if committee > self.follower.network.rosters().number() {
+            self.follow_rosters().await?;
+        }
+        Ok(())
+    }
+
+    /// What `verify` makes of this server's answer to a read, once its committee is known.
+    pub(super) async fn check<T>(
+        &self,
+        verify: impl Fn() -> Result<T, Invalid>,
+    ) -> Result<T, Miss> {
+        let verdict = match verify() {
+            Err(Invalid::Committee) => self.follow_rosters().await.map(|()| verify())?,
+            verdict => verdict,
+        };
+        verdict.map_err(|invalid| match invalid {
+            // An honest gateway may have answered just before the change.
+            Invalid::Replaced => self.miss(invalid),
+            _ => self.lied(invalid),
+        })
     }
 }

@@ -5,7 +5,7 @@ use super::{
     gateway::{Gateway, Miss},
 };
 use crate::Error;
-use lantern_protocol::{Receipt, Verify as _};
+use lantern_protocol::Receipt;
 use lantern_short::{Code as _, KeyHints, KeyList, Refusal, ShortKeys, ShortReceipt, Shortened};
 use std::sync::Mutex;
 
@@ -15,9 +15,8 @@ impl Client {
     pub async fn learn_short_keys(&self, keys: &mut ShortKeys) -> Result<(), Error> {
         let (client, keys) = (&self.since(self.began()), &Mutex::new(keys));
         let attempt = |gateway: Gateway| async move {
-            let list = gateway.get("/v1/short-keys").await?;
-            let mut keys = keys.lock().expect("no holder panics");
-            (keys.learn_all(&self.network, &list)).map_err(|it| gateway.lied(it))?;
+            self.learn_short_keys_at(&gateway, keys).await?;
+            let keys = keys.lock().expect("no holder panics");
             match keys.seats_in_office(&self.network) >= self.network.quorum() {
                 true => Ok(()),
                 false => Err(gateway.miss("it has the short keys of fewer than a quorum")),
@@ -29,13 +28,27 @@ impl Client {
         Ok(())
     }
 
+    async fn learn_short_keys_at(
+        &self,
+        gateway: &Gateway,
+        keys: &Mutex<&mut ShortKeys>,
+    ) -> Result<(), Miss> {
+        let list: KeyList = gateway.get("/v1/short-keys").await?;
+        let learn = || (keys.lock().expect("no holder panics")).learn_all(&self.network, &list);
+        // A key names no committee, so one that seems forged may be a newcomer's.
+        if learn().is_err() {
+            _ = gateway.follow_rosters().await;
+        }
+        learn().map_err(|invalid| gateway.lied(invalid))
+    }
+
     /// The verified short form of `receipt`. With the [hints](ShortKeys::hints) of a till, it is one that the till's keys verify.
     pub async fn shorten(
         &self,
         receipt: &Receipt,
         wanted: Option<&KeyHints>,
     ) -> Result<ShortReceipt, Error> {
-        receipt.verify(&self.network)?;
+        self.verify(receipt.clone()).await?;
         let query = wanted.map(|hints| format!("?keys={}", hints.to_code()));
         let path = &format!("/v1/receipts/short{}", query.unwrap_or_default());
         let attempt = |gateway: Gateway| async move {
@@ -65,9 +78,9 @@ impl Client {
         };
         let mut verdict = verify(&self.short_keys.borrow());
         if let Err(Refusal::UnknownKey(_)) = verdict {
-            let list: KeyList = gateway.get("/v1/short-keys").await?;
             let mut keys = ShortKeys::default();
-            (keys.learn_all(&self.network, &list)).map_err(|it| gateway.lied(it))?;
+            self.learn_short_keys_at(gateway, &Mutex::new(&mut keys))
+                .await?;
             verdict = verify(&keys);
             self.short_keys.send_replace(keys);
         }

@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{Client, Error, Payment, client::new_query};
 use lantern_protocol::{
-    Address, Counters, Lane, LaneProof, LaneQuery, Network, Nonce, Reference, SignedTransfer,
-    Transfer,
+    Address, Counters, Lane, LaneProof, LaneQuery, Network, Nonce, ProvedRoster, Reference,
+    SignedTransfer, Transfer,
 };
 use lantern_wallet_rules::{Asked, Row, Till};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,15 @@ pub struct Draft {
     /// The slots that nobody showed, if one of them may pay the same. Nor does this need a proof.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unshown: Vec<Range<u64>>,
+    /// The open rosters, if they have changed a key, for a machine that has only the genesis.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rosters: Vec<ProvedRoster>,
+}
+
+/// The rosters that a draft must carry.
+fn rosters_of(network: &Network) -> Vec<ProvedRoster> {
+    let rosters = network.rosters();
+    rosters.open()[..rosters.committee().number().into()].to_vec()
 }
 
 /// What was debited before the slot `next`, if over `f` witnesses of a verified `proof` give the two together.
@@ -84,6 +93,7 @@ impl Client {
             thaw: None,
             alike: BTreeSet::new(),
             unshown: Vec::new(),
+            rosters: rosters_of(self.network()),
         };
         let counters = draft.check(self.network())?;
         let debited = draft.debited(self.network(), &counters);
@@ -101,6 +111,7 @@ impl Draft {
             account: transfer.sender,
             lane: self.thaw.as_ref().map_or(0, |grounds| grounds.lane),
         };
+        network.learn(self.rosters.clone())?;
         let read = self.proof.verify(network, &query)?.counters;
         let counters = Counters {
             next: read.next,

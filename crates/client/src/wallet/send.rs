@@ -20,9 +20,7 @@ use super::{
 };
 use crate::{Error, Hint};
 use futures_util::future::{join_all, maybe_done};
-use lantern_protocol::{
-    MAX_RUN, Receipt, SignedTransfer, Slot, Transfer, Verified, Verify as _, api::Code,
-};
+use lantern_protocol::{MAX_RUN, Receipt, SignedTransfer, Slot, Transfer, Verified, api::Code};
 use lantern_wallet_rules::{Asked, Likeness, Sending, Till, Wish, contents};
 use std::{
     collections::HashSet,
@@ -86,7 +84,7 @@ impl Wallet {
         self.check_fate(&transfer, self.fate(transfer.sequence).await?)?;
         match self.receipt(transfer.sequence).await? {
             Some(receipt) if *receipt.transfer() == transfer => {
-                Ok(receipt.verified(self.client.network())?)
+                Ok(self.client.verify(receipt).await?)
             }
             Some(receipt) => Err(Error::Beaten(Box::new(receipt))),
             None => self.pruned_receipt(&transfer).await,

@@ -72,7 +72,7 @@ pub fn assert_none_missed(world: &World, tickets: &[Ticket]) {
     );
 }
 
-fn cursor(world: &World, ticket: Ticket) -> String {
+pub fn cursor(world: &World, ticket: Ticket) -> String {
     events(world, ticket).last().unwrap().cursor.clone()
 }
 

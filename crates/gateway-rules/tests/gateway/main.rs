@@ -15,6 +15,7 @@ mod haste;
 mod hidden_overload;
 mod holding;
 mod hostile;
+mod keys;
 mod lanes;
 mod load;
 mod lookups;

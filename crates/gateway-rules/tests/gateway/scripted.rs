@@ -94,6 +94,7 @@ pub struct Scripted {
     places: BTreeMap<Slot, u64>,
     read_places: BTreeMap<(Millis, Digest), u64>,
     incarnation: Millis,
+    pub key: SecretKey,
     /// The ends of the incarnations that its feed has outlived.
     former: Vec<Position>,
     /// How much of its feed it got as a checkpoint.
@@ -146,6 +147,7 @@ impl Scripted {
             places: BTreeMap::new(),
             read_places: BTreeMap::new(),
             incarnation: 0,
+            key: validator_key(id),
             former: Vec::new(),
             installed: 0,
             id,
@@ -361,12 +363,12 @@ impl Scripted {
                 Some(ReadPlace { root, place })
             }),
             places: Vec::from_iter(query.slots.iter().map(|it| self.places.get(it).copied())),
-            committee: 0,
+            committee: self.network.committee().number(),
         }))
     }
 
     pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
-        Signed::new(&self.network, self.id, &validator_key(self.id), statement)
+        Signed::new(&self.network, self.id, &self.key, statement)
     }
 
     /// Loses its disk, and comes back with a checkpoint of all that it had.
@@ -374,6 +376,12 @@ impl Scripted {
         self.incarnation += 1;
         self.installed = self.feed.len() as u64;
         self.former.clear();
+    }
+
+    /// Goes on under a new `key`, which has learnt the same entries.
+    pub fn succeed(&mut self, key: SecretKey) {
+        self.incarnation = self.network.committee().lowest_life(self.id).into();
+        (self.key, self.former) = (key, Vec::new());
     }
 
     /// Begins a new incarnation, on the same disk.
@@ -469,13 +477,7 @@ impl Scripted {
             }
         }
         header.issued += u64::from(self.role == Role::WrongBatch);
-        let vote = Vote::new(
-            &self.network,
-            self.id,
-            &validator_key(self.id),
-            &header,
-            shortfalls,
-        );
+        let vote = Vote::new(&self.network, self.id, &self.key, &header, shortfalls);
         Reply::Vote {
             header,
             vote,
@@ -681,7 +683,7 @@ impl Scripted {
         let read_result = self.sign(ReadResult {
             leaves: counters.len() as u16,
             root: read.tree(&counters).root(),
-            committee: 0,
+            committee: self.network.committee().number(),
         });
         let read = (self.incarnation, read_result.statement.root);
         self.read_places.insert(read, self.places.len() as u64);

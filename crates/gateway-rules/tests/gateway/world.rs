@@ -78,6 +78,11 @@ impl World {
         Self::with_settings(size, round_trip, Settings::default())
     }
 
+    /// Loses all that is on its way.
+    pub fn break_links(&mut self) {
+        self.packets.clear();
+    }
+
     pub fn with_settings(size: ValidatorId, round_trip: Millis, settings: Settings) -> Self {
         let member = |id| Member {
             name: format!("v{id}"),

@@ -9,10 +9,15 @@ use axum::{
 use lantern_client::short::{
     Code as _, KeyList, Refusal, Settled, ShortKeys, ShortReceipt, Shortened,
 };
+use lantern_net::NetworkFolder;
 use lantern_protocol::{Address, Millis, Network, Transfer};
 use serde::Serialize;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
 use utoipa::ToSchema;
+
+/// How often a service that lacks a newcomer's key asks for it.
+const RENEW_EVERY: Duration = Duration::from_secs(10);
 
 /// Which keys the service has saved.
 #[derive(Serialize, ToSchema)]
@@ -117,14 +122,38 @@ async fn with_keys<T: Send + 'static>(
 ) -> Result<T, Error> {
     let mut keys = merchant.short_keys.clone().lock_owned().await;
     let network = merchant.client.network().clone();
-    let path = merchant.config.network.join(KeyList::FILE);
+    let folder = merchant.config.network.clone();
     let task = tokio::task::spawn_blocking(move || {
         let mut learn = || -> Result<(), Box<dyn std::error::Error>> {
-            let list = serde_json::from_slice(&std::fs::read(&path)?)?;
+            let list = serde_json::from_slice(&std::fs::read(folder.join(KeyList::FILE))?)?;
+            if keys.learn_all(&network, &list).is_err() {
+                // Whoever saved a newcomer's key has saved its roster too.
+                NetworkFolder::load_rosters(&folder, &network);
+            }
             Ok(keys.learn_all(&network, &list)?)
         };
         learn().map_err(|cause| Error::NoShortKeys(cause.to_string()))?;
         Ok(work(&keys, &network))
     });
     task.await.expect("verifying does not panic")
+}
+
+/// Once validators' keys have changed, adds the newcomers' short keys to those that the operator has saved, if there are any.
+pub async fn renew_keys(merchant: Arc<Merchant>) -> Result<(), Error> {
+    let (network, folder) = (merchant.client.network(), &merchant.config.network);
+    loop {
+        sleep(RENEW_EVERY).await;
+        if network.committee().number() > 0
+            && let Ok(mut keys) = with_keys(&merchant, |keys, _| keys.clone()).await
+            && let known = keys.seats_in_office(network)
+            && known < network.size()
+            && merchant.client.learn_short_keys(&mut keys).await.is_ok()
+            && keys.seats_in_office(network) > known
+        {
+            if let Err(error) = lantern_net::write_json(&folder.join(KeyList::FILE), &keys.list()) {
+                tracing::info!(%error, "cannot save the new short keys; run `lantern short-keys`");
+            }
+            *merchant.short_keys.lock().await = keys;
+        }
+    }
 }

@@ -72,6 +72,8 @@ try {
   const url = new URL(".", location.href).href;
   const network = new Network((await (await fetch("v1/network")).json()) as Genesis);
   const site = { network, indexer: new Indexer(network, url) };
+  // A receipt that is pasted in may be signed by newer keys.
+  void site.indexer.followRosters().catch(() => {});
   showNetwork(network);
   document.querySelector("search")!.append(searchBox(site));
 

@@ -20,7 +20,7 @@ test("a gap is disproved though a payment arrives during the read, and only if t
     }
     await forward(gateways[0] + request.url!, await text(request), response);
   });
-  const gaps = new Gaps(network, new Gateways([url]), new Set([carol.address]), {
+  const gaps = new Gaps(network, new Gateways(network, [url]), new Set([carol.address]), {
     opening: 0n,
     transfers: [],
   });

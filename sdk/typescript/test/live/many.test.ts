@@ -62,7 +62,7 @@ test("many accounts", async (t) => {
   await t.test("have a gap only if a payment is lacking, and it says how much", async () => {
     const judge = async (held: number) => {
       const holding = { opening: 0n, transfers: transfers.slice(0, held) };
-      const gaps = new Gaps(network, new Gateways(gateways), new Set(both), holding);
+      const gaps = new Gaps(network, new Gateways(network, gateways), new Set(both), holding);
       gaps.check("oldest");
       const { value } = await gaps.verdicts(t.signal).next();
       return `${value.isGap} ${value.missing}`;

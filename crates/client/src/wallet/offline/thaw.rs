@@ -148,6 +148,7 @@ impl Client {
                 transfer,
                 nonce: query.nonce,
                 proof,
+                rosters: super::rosters_of(self.network()),
                 thaw: Some(Grounds { lane: 0, shown }),
             }));
         }
@@ -178,6 +179,7 @@ impl Client {
                     transfer,
                     nonce: query.nonce,
                     proof: self.prove_lane(query).await?.1,
+                    rosters: super::rosters_of(self.network()),
                     thaw: Some(Grounds {
                         lane: query.lane,
                         shown,
