@@ -40,7 +40,11 @@ impl Context {
     pub fn new(network: Arc<Network>, settings: Settings, seed: u64) -> Self {
         let salt = ahash::RandomState::with_seeds(seed, 4, 5, 6).hash_one("homes");
         Self {
-            siblings: Siblings::new(settings.siblings, salt),
+            siblings: Siblings::new(
+                settings.siblings,
+                salt,
+                ahash::RandomState::with_seeds(seed, 10, 11, 12),
+            ),
             // A flood that fills the queue must not also fill this.
             rests: Rests::new(
                 ahash::RandomState::with_seeds(seed, 7, 8, 9),

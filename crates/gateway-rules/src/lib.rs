@@ -19,6 +19,7 @@ mod deliveries;
 mod evidence;
 mod feed;
 mod flow;
+mod holdings;
 mod interface;
 mod lanes;
 mod lineups;
@@ -47,6 +48,7 @@ mod vouching;
 
 pub use clients::Checking;
 pub use cursor::Cursor;
+pub use holdings::Holding;
 pub use interface::{Call, Client, Effect, Failure, Input, Response, Settings, Ticket};
 pub use lantern_core::Time;
 pub use meter::{Meter, Quorum};
@@ -288,8 +290,8 @@ impl Gateway {
         to.sort_by_cached_key(|&validator| std::cmp::Reverse(self.context.peers.delay(validator)));
     }
 
-    /// Leaves in `transfers` only those whose signatures are worth checking. One that is in the pool already is
-    /// as good as submitted. Returns the slots of those that `client` has no room for, which the driver refuses.
+    /// Leaves in `transfers` only those whose signatures are worth checking. One that is in the pool already, or
+    /// that a sibling has checked, is as good as submitted. Returns the slots of those that `client` has no room for, which the driver refuses.
     pub fn admit(
         &mut self,
         now: Time,
@@ -311,6 +313,11 @@ impl Gateway {
     /// Whether transfers are waiting for the window, here or at a sibling.
     pub fn has_backlog(&self) -> bool {
         self.context.siblings.is_backlog(self.context.now)
+    }
+
+    /// Whether there is a backlog, and a transfer that came here would meet it. A sibling's may be its own slowness.
+    pub fn is_busy(&self) -> bool {
+        self.context.siblings.is_busy()
     }
 
     /// Whether no quorum answers, or can vote. It keeps its queue all the same, since no other gateway may be better off.

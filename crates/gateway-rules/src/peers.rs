@@ -206,6 +206,14 @@ impl Peers {
         wait.unwrap_or_default()
     }
 
+    /// The same by what they say in their statuses, which our own slowness does not lengthen.
+    pub fn quorums_queue(&self, now: Instant) -> Option<Duration> {
+        let voters = self.peers.iter().filter(|peer| self.can_vote(peer, now));
+        let mut queues = Vec::from_iter(voters.filter_map(|it| Some(it.status.as_ref()?.queue_ms)));
+        queues.sort_unstable();
+        queues.get(self.quorum - 1).copied().map(Duration)
+    }
+
     /// Notes that its latest vote had leave to wait for a vouch, which `took` so long. That wait was no queue.
     pub fn excuse(&mut self, validator: ValidatorId, took: Duration) {
         if let Some((_, wait)) = &mut self.peers[usize::from(validator)].waited {

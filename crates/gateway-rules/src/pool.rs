@@ -201,10 +201,10 @@ impl Pool {
             let mut sender = Box::new(Sender::new(address, by.owner, turn, context.now));
 
             // A wallet that rests between its tries may be away whenever the pool is looked over.
-            if let Some(home) = context.siblings.home(&address.owner)
+            let slot = signed.transfer.slot();
+            if let Some(home) = context.siblings.home(&slot)
                 && context.siblings.has_voters()
             {
-                let slot = signed.transfer.slot();
                 let since = context.siblings.waited_since(home, &slot, context.now);
                 let served = self.schedule.queue.served_up_to(by.owner.client);
                 sender.is_reclaimed =
@@ -240,6 +240,7 @@ impl Pool {
             _ => {}
         }
         self.schedule.take_better_turn(context, sender, by);
+        sender.announce(context);
 
         if let Some(last) = sender.transfers.get(tuning::MAX_FOR_A_SENDER) {
             let slot = last.signed.transfer.slot();
@@ -439,6 +440,17 @@ impl Pool {
         self.reroute();
     }
 
+    /// In a backlog, tells siblings of all that waits here, or `only` one.
+    pub fn announce_all(&self, context: &mut Context, only: Option<SiblingId>) {
+        if !context.siblings.is_announcing() {
+            return;
+        }
+        let here = (self.senders.values()).filter(|it| !matches!(it.state, State::Away { .. }));
+        for pooled in here.flat_map(|sender| &sender.transfers) {
+            context.siblings.announce(context.now, &pooled.signed, only);
+        }
+    }
+
     /// Takes back the senders that would have had their turn here long ago, and have had no receipt at their homes. A
     /// home may have links to a quorum, and votes from none. That visits every sender, so in a backlog it is done rarely.
     pub fn reclaim(&mut self, context: &mut Context, has_backlog: bool) {
@@ -598,6 +610,15 @@ impl Pool {
         while runs.transfers.len() < (limits.transfers + runs.repeats).min(MAX_BATCH - MAX_RUN)
             && let Some(address) = self.schedule.queue.next(limits.window)
         {
+            // A sibling's word that it holds this sender may have come since it was queued.
+            if context.siblings.is_announcing()
+                && let Some(sender) = self.senders.get_mut(&address)
+                && sender.is_misplaced(context)
+            {
+                self.schedule.requeue(context, sender);
+                continue;
+            }
+
             // A batch has one run for each account, so its other lanes wait for the next.
             let is_in_batch = |sender: &Sender| sender.sent.is_some_and(|run| run.round == round);
             let has_run = match address.number {

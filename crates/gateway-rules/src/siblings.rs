@@ -2,9 +2,13 @@
 //!
 //! In a backlog, a wallet that tires of waiting sends its transfer to a second gateway, and then a third.
 //! If each queued its own copy, validators would do the work several times, just when they have least to spare.
-//! So while any sibling has a backlog, every sender has one *home* among them, and all pass its transfers
-//! there. The copies meet in one queue, and the receipt goes back to each. Without a backlog nothing is passed,
-//! since the extra hop would only add latency.
+//! So while any sibling has a backlog, each tells the others which slots it [holds](super::holdings). The first to hold one
+//! is its *home*: a copy that comes to another sibling is passed there, and the receipt goes back.
+//!
+//! A slow gateway must hold up none but its own clients. So what has come only once stays where it is. And a gateway that has
+//! no backlog of its own, and sees none at the validators, sends a copy itself: its wallet has fled a slow sibling.
+//!
+//! A gateway that is cut off from the validators passes everything. What nobody holds is spread by a hash.
 //!
 //! A gateway keeps what it has passed, and takes it back if the home falls silent or is cut off. Siblings that
 //! disagree about a home merely batch a transfer twice, which is safe.
@@ -20,8 +24,9 @@
 use super::{
     Effect, Failure, Ticket,
     clients::Owner,
+    holdings::{Holder, Holding, Holdings},
     peers::Peers,
-    tuning::{peers::URGENT_POLL_INTERVAL, siblings as tuning},
+    tuning::{flow::CALM_INTERVAL, peers::URGENT_POLL_INTERVAL, siblings as tuning},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot, api::Code};
@@ -48,6 +53,8 @@ pub enum SiblingMessage {
     Confirmed(Bundle),
     /// The speaker has dropped transfers that the listener passed.
     Unconfirmed(Vec<Slot>, Failure),
+    /// The speaker has queued these, and knows of no sibling that has.
+    Holds(Vec<Holding>),
 }
 
 /// Stands for [`Failure::has_heard_all`], as the last slot of a [`SiblingMessage::Unconfirmed`] that says `receipt_expired`.
@@ -58,6 +65,11 @@ const ALL_HEARD: Slot = Slot {
 };
 
 impl SiblingMessage {
+    /// Whether a sibling that speaks this `version` of the wire can decode it. If not, it can do without.
+    pub fn is_known_in(&self, version: u8) -> bool {
+        version >= 6 || !matches!(self, Self::Holds(_))
+    }
+
     pub(super) fn unconfirmed(mut slots: Vec<Slot>, failure: Failure) -> Self {
         slots.extend((failure.has_heard_all == Some(true)).then_some(ALL_HEARD));
         Self::Unconfirmed(slots, failure)
@@ -75,7 +87,7 @@ impl SiblingMessage {
 /// What siblings must know of a gateway, to agree on homes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SiblingStatus {
-    /// Keys its part of the hash that picks homes. Only siblings know it, so nobody can aim at one home.
+    /// Keys its holdings, and its part of the hash that picks homes. Only siblings know it.
     salt: u64,
     has_backlog: bool,
     has_quorum: bool,
@@ -105,6 +117,7 @@ struct Sibling {
     status: SiblingStatus,
     /// Since when it has had a quorum while we have had none.
     better_off_since: Option<Instant>,
+    to_hold: Vec<Holding>,
     to_pass: Vec<Passed>,
     /// Each with how many of `to_pass` came before it.
     to_withdraw: Vec<(Slot, usize)>,
@@ -173,10 +186,14 @@ pub struct Siblings {
     next_status: Instant,
     /// When a backlog was last seen, here or at a sibling.
     backlog_at: Option<Instant>,
+    /// When a transfer that we sent would last have waited, here or at the validators.
+    congested_at: Option<Instant>,
+    holdings: Holdings,
     /// Silences have been counted up to this time.
     counted_until: Instant,
     homes: Homes,
     is_passing: bool,
+    is_busy: bool,
     /// Whether we were cut off when we last passed senders.
     was_cut_off: bool,
     /// As in [`Self::is_stalled`].
@@ -184,7 +201,7 @@ pub struct Siblings {
 }
 
 impl Siblings {
-    pub fn new(count: usize, salt: u64) -> Self {
+    pub fn new(count: usize, salt: u64, hasher: ahash::RandomState) -> Self {
         Self {
             all: vec![Sibling::default(); count],
             own: SiblingStatus {
@@ -193,9 +210,12 @@ impl Siblings {
             },
             next_status: Instant::ZERO,
             backlog_at: None,
+            congested_at: None,
+            holdings: Holdings::new(hasher),
             counted_until: Instant::ZERO,
             homes: vec![(None, salt)],
             is_passing: false,
+            is_busy: false,
             was_cut_off: false,
             stalled: Vec::new(),
         }
@@ -228,6 +248,16 @@ impl Siblings {
         self.is_passing
     }
 
+    /// Whether there is a backlog, and not only at a sibling.
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
+    /// Whether we tell siblings what we hold.
+    pub fn is_announcing(&self) -> bool {
+        self.is_passing && !self.own.is_cut_off
+    }
+
     /// Whether a quorum could vote for us, when the homes were last worked out.
     pub fn has_voters(&self) -> bool {
         self.own.has_quorum
@@ -252,14 +282,63 @@ impl Siblings {
         self.homes.iter().any(|(home, _)| *home == Some(sibling))
     }
 
-    /// The sibling to pass the sender's transfers to, if any. This is rendezvous hashing, so a gateway that
-    /// comes or goes moves only its own senders.
-    pub fn home(&self, sender: &Address) -> Option<SiblingId> {
-        if !self.is_passing {
+    /// The sibling to pass a transfer for `slot` to, if any.
+    pub fn home(&self, slot: &Slot) -> Option<SiblingId> {
+        if !self.is_passing || !(self.is_busy || self.own.is_cut_off) {
             return None;
         }
-        let score = |salt| SipHasher13::new_with_keys(salt, 0).hash(&sender.0);
-        self.homes.iter().max_by_key(|(_, salt)| score(*salt))?.0
+        if let Some(holder) = self.holder(slot) {
+            return holder;
+        }
+        // This is rendezvous hashing, so a gateway that comes or goes moves only its own senders.
+        let score = |salt| SipHasher13::new_with_keys(salt, 0).hash(&slot.sender.0);
+        let homes = self.own.is_cut_off.then_some(&self.homes)?;
+        homes.iter().max_by_key(|(_, salt)| score(*salt))?.0
+    }
+
+    /// Who holds `slot`, if that can still be a home.
+    fn holder(&self, slot: &Slot) -> Option<Holder> {
+        let (holder, _) = self.holdings.of(slot)?;
+        self.salt_of(holder).map(|_| holder)
+    }
+
+    fn salt_of(&self, home: Holder) -> Option<u64> {
+        Some(self.homes.iter().find(|it| it.0 == home)?.1)
+    }
+
+    /// Whether a sibling has checked the signature of this very transfer.
+    pub fn has_checked(&self, signed: &SignedTransfer) -> bool {
+        if !self.is_passing {
+            return false;
+        }
+        let held = self.holdings.of(&signed.transfer.slot());
+        matches!(held, Some((Some(sibling), holding))
+            if holding == Holding::new(signed, self.all[sibling].status.salt))
+    }
+
+    /// Tells siblings that we hold `signed`, unless one of them does. If `only` one is named, the rest know already.
+    pub fn announce(&mut self, now: Instant, signed: &SignedTransfer, only: Option<SiblingId>) {
+        if let Some(Some(_)) = self.holder(&signed.transfer.slot()) {
+            return;
+        }
+        let holding = Holding::new(signed, self.own.salt);
+        self.holdings.set(now, None, holding);
+        for (id, sibling) in self.all.iter_mut().enumerate() {
+            if only.is_none_or(|only| only == id) {
+                sibling.to_hold.push(holding);
+            }
+        }
+    }
+
+    /// Takes a sibling's `holdings`. Of two that have crossed, all prefer the one with the greater salt.
+    pub fn hear_holdings(&mut self, now: Instant, from: SiblingId, holdings: &[Holding]) {
+        let salt = self.all[from].status.salt;
+        for &holding in holdings {
+            let rival = self.holdings.rival_of(holding);
+            if rival.and_then(|it| self.salt_of(it)) <= Some(salt) {
+                self.holdings.set(now, Some(from), holding);
+            }
+        }
     }
 
     pub fn pass(&mut self, sibling: SiblingId, passed: impl Iterator<Item = Passed>) {
@@ -333,12 +412,22 @@ impl Siblings {
         if has_backlog {
             self.backlog_at = Some(now);
         }
+        let is_backlog = self.is_backlog(now);
+        let have_room = || {
+            !peers.is_cut_off(now)
+                && (peers.quorums_queue(now)).is_some_and(|queue| queue <= CALM_INTERVAL * 2)
+        };
+        if has_backlog || (is_backlog && !have_room()) {
+            self.congested_at = Some(now);
+        }
+        self.is_busy =
+            is_backlog && (self.congested_at).is_some_and(|at| now < at + tuning::BACKLOG_LINGERS);
         if self.all.is_empty() {
             return false;
         }
 
+        (self.holdings).forget_old(now, self.backlog_at.unwrap_or_default());
         let has_quorum = peers.has_voters(now);
-        let is_backlog = self.is_backlog(now);
         let mut is_cut_off = false;
         for sibling in &mut self.all {
             if !is_backlog {
@@ -416,9 +505,13 @@ impl Siblings {
 
         for (to, sibling) in self.all.iter_mut().enumerate() {
             let (withdrawn, passed) = sibling.take_gathered();
+            // These go with the status, so that many siblings do not multiply the messages.
+            let held = is_status_due.then(|| std::mem::take(&mut sibling.to_hold));
+            let held = held.iter().flat_map(|held| held.chunks(MAX_BATCH));
             let messages = (is_status_due
                 .then_some(SiblingMessage::Status(self.own))
                 .into_iter())
+            .chain(held.map(|held| SiblingMessage::Holds(held.to_vec())))
             .chain(
                 withdrawn
                     .chunks(MAX_BATCH)

@@ -70,7 +70,7 @@ impl Submit {
     }
 
     /// Takes out of `transfers` those that need no signature check: the ones that are in the pool already or have just
-    /// left it, and the ones that there is no room for. Returns the slots of the latter.
+    /// left it, the ones that a sibling has checked, and the ones that there is no room for. Returns the slots of the latter.
     pub fn admit(
         &mut self,
         context: &mut Context,
@@ -82,10 +82,17 @@ impl Submit {
         transfers.retain(|signed| !matches!(self.pool.join(context, by, signed), Some(Ok(()))));
 
         let room = self.pool.room(context, by.owner, checking, transfers);
-        transfers
+        let refused = transfers
             .drain(room.min(transfers.len())..)
             .map(|signed| signed.transfer.slot())
-            .collect()
+            .collect();
+
+        let copies = transfers.extract_if(.., |signed| context.siblings.has_checked(signed));
+        let copies = Vec::from_iter(copies);
+        if !copies.is_empty() {
+            self.submit(context, by, &copies);
+        }
+        refused
     }
 
     pub fn crowded_out(&self, slot: Slot) -> Failure {
@@ -163,6 +170,7 @@ impl Submit {
                     );
                 }
             }
+            SiblingMessage::Holds(held) => context.siblings.hear_holdings(context.now, from, &held),
             SiblingMessage::Withdraw(slots) => self.withdraw(context, ticket, &slots),
             SiblingMessage::Confirmed(Bundle {
                 inclusions,
@@ -207,6 +215,7 @@ impl Submit {
                 message: SiblingMessage::Reconnected,
             });
             self.pool.pass_again(sibling);
+            self.pool.announce_all(context, Some(sibling));
         }
     }
 
@@ -243,11 +252,15 @@ impl Submit {
         }
 
         let has_backlog = self.flow.has_backlog(context);
+        let was_announcing = context.siblings.is_announcing();
         if context
             .siblings
             .update(context.now, has_backlog, &context.peers)
         {
             self.pool.reroute();
+        }
+        if !was_announcing {
+            self.pool.announce_all(context, None);
         }
         self.pool.reclaim(context, has_backlog);
         let may_repeat = self.flow.may_repeat(context);

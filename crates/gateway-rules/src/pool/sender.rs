@@ -31,6 +31,8 @@ pub struct Pooled {
     /// Whose room in the pool it takes.
     pub(super) client: Client,
     pub(super) sendings: Sendings,
+    /// Whether it has waited here, and not at a sibling. In a backlog, siblings were then told so.
+    is_announced: bool,
     tickets: SmallVec<[(Ticket, Client); 2]>,
 }
 
@@ -47,6 +49,7 @@ impl Pooled {
             cause,
             client: by.owner.client,
             sendings,
+            is_announced: false,
             tickets: smallvec![(by.ticket, by.owner.client)],
         }
     }
@@ -271,6 +274,25 @@ impl Sender {
             || self.transfers[0].is_from_a_sibling(context)
     }
 
+    /// The sibling to pass it to, if any.
+    fn home(&self, context: &Context) -> Option<SiblingId> {
+        let first = self.transfers[0].signed.transfer.slot();
+        (context.siblings.home(&first)).filter(|_| !self.stays_here(context))
+    }
+
+    /// In a backlog, tells siblings of its newest transfers, if they wait here.
+    pub fn announce(&mut self, context: &mut Context) {
+        if matches!(self.state, State::Away { .. }) {
+            return;
+        }
+        for pooled in (self.transfers.iter_mut().rev()).take_while(|it| !it.is_announced) {
+            pooled.is_announced = true;
+            if context.siblings.is_announcing() {
+                context.siblings.announce(context.now, &pooled.signed, None);
+            }
+        }
+    }
+
     /// A sibling may have sent validators its transfers before the sequence `end`.
     pub fn add_sending(&mut self, end: u64) {
         (self.transfers.iter_mut())
@@ -286,9 +308,7 @@ impl Sender {
             }
             state => {
                 let is_unsent = state == State::Queued && self.sent.is_none();
-                (is_unsent || context.siblings.is_cut_off())
-                    && context.siblings.home(&self.address.owner).is_some()
-                    && !self.stays_here(context)
+                (is_unsent || context.siblings.is_cut_off()) && self.home(context).is_some()
             }
         }
     }
@@ -415,18 +435,19 @@ impl Sender {
         slots.into_iter().rev().step_by(step).collect()
     }
 
-    /// Sends the transfer at `index` after those that are with a sibling. Once the backlog is over, a later
-    /// transfer waits for those here, or a busy sender would never come back from its home.
+    /// Sends the transfer at `index` after those that are with a sibling. A later transfer that has no
+    /// home of its own waits for those here, or a busy sender would never come back from its home.
     pub fn pass_on(&mut self, context: &mut Context, index: usize) {
         let State::Away { home, end } = self.state else {
             return;
         };
-        if self.transfers[index].sequence() < end {
+        let slot = self.transfers[index].signed.transfer.slot();
+        if slot.sequence < end {
             context.siblings.pass(
                 home,
                 [self.passed(context.now, &self.transfers[index])].into_iter(),
             );
-        } else if context.siblings.is_passing() {
+        } else if context.siblings.home(&slot).is_some() {
             let (Ok(first) | Err(first)) = self.find(end);
             self.state = self.pass(context, home, first);
         }
@@ -549,8 +570,7 @@ impl Schedule {
         sender.take_back(context);
         self.set_places(context, sender, Places::default());
 
-        let home = context.siblings.home(&sender.address.owner);
-        let state = match home.filter(|_| !sender.stays_here(context)) {
+        let state = match sender.home(context) {
             Some(home) => {
                 sender.unstall(context);
                 sender.pass(context, home, 0)
@@ -561,6 +581,7 @@ impl Schedule {
             }
         };
         self.set_state(sender, state);
+        sender.announce(context);
     }
 
     /// Gives the sender the turn that `by` would get, if that is better than its own. Otherwise a client with

@@ -8,7 +8,10 @@ use crate::{
 };
 use lantern_gateway_rules::{Failure, Input, Settings, SiblingMessage};
 use lantern_protocol::{Digest, SignedTransfer, Slot, api::Code};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 /// Two gateways of one operator, 75 ms apart, before validators that take 2,500 transfers a second.
 fn siblings() -> World {
@@ -22,6 +25,17 @@ fn siblings() -> World {
     );
     world.cost_us = 400;
     world
+}
+
+/// Submits at the first gateway. The first half begins a backlog, and a second later the rest come as copies.
+fn submit_with_half_passed(world: &mut World, senders: Range<u64>) {
+    let mut first = pay(world, senders, 1);
+    let copies = first.split_off(first.len() / 2);
+    world.submit(0, 1, first);
+    world.run(1_000);
+    world.try_at_sibling(&copies);
+    world.run(150);
+    world.submit(0, 1, copies);
 }
 
 /// Offers 1,500 a second through an outage of 8 s. Each wallet sends a copy to the other gateway after a second.
@@ -104,11 +118,90 @@ fn without_a_backlog_nothing_is_passed() {
     );
 }
 
+/// Z3502.
+#[test]
+fn a_slow_sibling_holds_up_nobody_elses_senders() {
+    let mut world = siblings();
+    world.sibling_lag = 1_500;
+    set_links(&mut world, 0..2, 0..2, false);
+    world.submit(0, 1, pay(&world, 0..500, 1));
+    world.run(1_000);
+    set_links(&mut world, 0..2, 0..2, true);
+    world.run(10_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (500, vec![]));
+    assert!(world.slowest() <= 1_500, "{} ms", world.slowest());
+}
+
+/// Z3502. Their first gateway still answers, so it is not taken for dead.
+#[test]
+fn copies_that_flee_a_slow_sibling_are_not_passed_back_to_it() {
+    let mut world = siblings();
+    (world.sibling_lag, world.cost_us) = (1_500, 1);
+    let transfers = pay(&world, 0..40_000, 1);
+    world.submit(1, 1, transfers.clone());
+    world.run(2_500);
+    assert!(world.gateways[0].has_backlog());
+    assert_eq!(world.gateways.each_ref().map(|it| it.is_busy()), [false, true]);
+
+    world.submit(0, 2, transfers[39_900..].to_vec());
+    world.run(200);
+    assert!(world.unanswered.iter().all(|(gateway, ..)| *gateway == 1));
+    assert_eq!(world.codes(), []);
+}
+
+/// Z3504.
+#[test]
+fn a_copy_costs_no_signature_check_and_a_forgery_of_it_does() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    let mut transfers = pay(&world, 0..3, 1);
+    world.submit(1, 1, transfers.clone());
+    world.run(1_000);
+
+    transfers[1].signature.0[0] ^= 1;
+    transfers[2].transfer.amount += 1;
+    let forged = transfers[1..].to_vec();
+    assert_eq!(world.admit(0, 2, &mut transfers), []);
+    assert_eq!(transfers, forged);
+
+    set_links(&mut world, 0..2, 0..2, true);
+    world.run(1_000);
+    assert_eq!((world.confirmed.len(), batched(&world)), (4, 3));
+}
+
+#[test]
+fn siblings_that_a_partition_kept_apart_tell_each_other_what_they_hold() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    world.are_siblings_cut = true;
+    let transfers = pay(&world, 0..500, 1);
+    (0..2).for_each(|gateway| world.submit(gateway, 1, transfers.clone()));
+    stall_siblings(&mut world, 3_000);
+
+    set_links(&mut world, 0..2, 0..2, true);
+    world.run(1_000);
+    assert_eq!((world.confirmed.len(), batched(&world)), (1_000, 500));
+}
+
+#[test]
+fn copies_that_come_to_both_siblings_at_once_are_voted_on_once() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    // The first are announced when the backlog begins, and the rest as they come.
+    for senders in [0..250, 250..500] {
+        (0..2).for_each(|gateway| world.submit(gateway, 1, pay(&world, senders.clone(), 1)));
+        world.run(1_000);
+    }
+    set_links(&mut world, 0..2, 0..2, true);
+    world.run(1_000);
+    assert_eq!((world.confirmed.len(), batched(&world)), (1_000, 500));
+}
+
 #[test]
 fn what_a_dead_sibling_held_is_taken_back() {
     let mut world = siblings();
     set_links(&mut world, 0..2, 0..2, false);
-    world.submit(0, 1, pay(&world, 0..500, 1));
+    submit_with_half_passed(&mut world, 0..500);
     world.run(1_000);
     assert!(world.gateways[1].load().0 > 100);
 
@@ -123,7 +216,7 @@ fn what_a_dead_sibling_held_is_taken_back() {
 fn a_sibling_is_not_taken_for_dead_while_the_validators_are_silent_too() {
     let mut world = siblings();
     set_links(&mut world, 0..2, 0..2, false);
-    world.submit(0, 1, pay(&world, 0..500, 1));
+    submit_with_half_passed(&mut world, 0..500);
     world.run(1_000);
 
     world.are_siblings_cut = true;
@@ -140,7 +233,7 @@ fn what_was_lost_between_siblings_is_passed_again_when_their_link_mends() {
     for dialler in 0..2 {
         let mut world = siblings();
         set_links(&mut world, 0..2, 0..2, false);
-        world.submit(0, 1, pay(&world, 0..500, 1));
+        submit_with_half_passed(&mut world, 0..500);
         world.run(1_000);
 
         // The receipts are lost, but for too short a time for either to take the other for dead.
@@ -203,8 +296,8 @@ fn a_withdrawn_copy_is_never_voted_on_wherever_it_waits() {
     let mut world = siblings();
     set_links(&mut world, 0..2, 0..2, false);
     let transfers = pay(&world, 0..100, 1);
-    world.submit(0, 1, transfers.clone());
-    world.submit(0, 2, transfers[..10].to_vec());
+    submit_with_half_passed(&mut world, 0..100);
+    world.submit(0, 2, transfers[45..55].to_vec());
     world.run(1_000);
 
     let slots = transfers
@@ -270,8 +363,7 @@ fn the_last_gateway_to_notice_an_outage_is_not_handed_the_whole_backlog() {
     set_links(&mut world, 1..2, 0..2, false);
     world.run(2_000);
 
-    let passed = world.gateways[1].load().0;
-    assert!((400..600).contains(&passed), "{passed} of 1,000");
+    assert_eq!(world.gateways[1].load().0, 0);
 }
 
 /// Cuts the link between the siblings for a `span`, and then has both dial again.
@@ -293,8 +385,8 @@ fn stall_siblings(world: &mut World, span: u64) {
 #[test]
 fn a_sibling_whose_link_has_stalled_before_is_not_taken_for_dead_when_it_stalls_for_longer() {
     let mut world = siblings();
-    world.submit(0, 1, pay(&world, 0..40_000, 1));
-    world.run(2_000);
+    submit_with_half_passed(&mut world, 0..40_000);
+    world.run(1_000);
 
     stall_siblings(&mut world, 600);
     stall_siblings(&mut world, 2_000);
@@ -308,7 +400,7 @@ fn a_sibling_whose_link_has_stalled_before_is_not_taken_for_dead_when_it_stalls_
 fn a_sibling_that_dies_is_taken_for_dead_however_long_its_link_stalled_before() {
     let mut world = siblings();
     set_links(&mut world, 0..2, 0..2, false);
-    world.submit(0, 1, pay(&world, 0..500, 1));
+    submit_with_half_passed(&mut world, 0..500);
     world.run(1_000);
     stall_siblings(&mut world, 10_000);
 
@@ -328,7 +420,7 @@ fn after_a_backlog_a_sibling_is_again_taken_for_dead_in_a_second() {
     assert_eq!(world.confirmed.len(), 20_000);
 
     set_links(&mut world, 0..2, 0..2, false);
-    world.submit(0, 1, pay(&world, 20_000..20_500, 1));
+    submit_with_half_passed(&mut world, 20_000..20_500);
     world.run(1_000);
     world.are_siblings_cut = true;
     set_links(&mut world, 0..1, 0..2, true);

@@ -236,13 +236,13 @@ fn paid_beside_a_sick_sibling(liar: Role, load: Load, patience: Option<Millis>) 
             Load::Crowd => (payments.into_iter().zip(first + 10_000..))
                 .for_each(|(signed, client)| world.submit(gateway, client, vec![signed])),
         }
-        // The accomplice sends from fresh accounts, so that half of them have the second as their home.
         if step % 2 == 0 {
             let own = world.transfer(9_000_000 + step, 0, 8, ACCOMPLICES_AMOUNT);
             world.submit(1, 5_000 + step, vec![own]);
         }
         world.effects.clear();
 
+        world.try_at_sibling(&wallets[..10]);
         if patience.is_some_and(|patience| 100 * step % patience == 0) {
             world.give_up(WALLET..WALLET + 1);
             world.unanswered.retain(|(_, ticket, _)| *ticket != WALLET);
@@ -312,6 +312,7 @@ fn wallets_that_rest_between_tries_do_not_stay_at_a_sibling_that_confirms_nothin
         world.submit(0, ATTACKER, pay(&world, first..first + 150, 1));
         world.effects.clear();
 
+        world.try_at_sibling(&wallets[..25]);
         for (&signed, at) in wallets.iter().zip(0..).filter(|_| step >= 50) {
             let ticket = 100 + at;
             let is_paid = (world.confirmed.iter()).any(|(paid, _)| *paid == signed.transfer);
@@ -340,11 +341,12 @@ fn wallets_that_rest_for_long_do_not_stay_at_a_sibling_that_confirms_nothing() {
     let wallets = pay(&world, 0..50, 2);
     let mut next = 1_000;
     let mut try_for_three_seconds = |world: &mut World| {
-        for step in 0..50 {
+        for step in 0..53 {
             world.submit(0, ATTACKER, pay(world, next..next + 150, 1));
             next += 150;
             world.effects.clear();
-            for (&signed, ticket) in wallets.iter().zip(100..).filter(|_| step == 20) {
+            world.try_at_sibling(&wallets[..25]);
+            for (&signed, ticket) in wallets.iter().zip(100..).filter(|_| step == 23) {
                 if (world.confirmed.iter()).all(|(paid, _)| *paid != signed.transfer) {
                     world.submit(0, ticket, vec![signed]);
                 }
@@ -355,7 +357,8 @@ fn wallets_that_rest_for_long_do_not_stay_at_a_sibling_that_confirms_nothing() {
         world.give_up(ATTACKER..ATTACKER + 1);
         waits_of(world, 2).len()
     };
-    assert!((1..50).contains(&try_for_three_seconds(&mut world)));
+    let paid = try_for_three_seconds(&mut world);
+    assert!((1..50).contains(&paid), "{paid}");
     world.run(18_000);
     assert_eq!(try_for_three_seconds(&mut world), 50);
 }

@@ -40,6 +40,8 @@ pub struct World {
     pub standing: (usize, Millis),
     /// Whether all that the gateways tell each other is lost.
     pub are_siblings_cut: bool,
+    /// How long the second gateway takes to get to a validator's reply, or to its sibling's messages other than a status.
+    pub sibling_lag: Millis,
     /// The gateways check pages of receipts one at a time: how long each certificate takes, until when they are busy with
     /// that, and how many they have been sent.
     pub check_ms: Millis,
@@ -135,6 +137,7 @@ impl World {
             queued: Vec::new(),
             causes: Vec::new(),
             are_siblings_cut: false,
+            sibling_lag: 0,
             unconfirmed: Vec::new(),
             effects: Vec::new(),
             last: None,
@@ -218,6 +221,16 @@ impl World {
                 transfers,
             },
         );
+    }
+
+    /// Wallets bring `transfers` to the second gateway, and hang up at once. In a backlog, that soon makes it their home.
+    pub fn try_at_sibling(&mut self, transfers: &[SignedTransfer]) {
+        const PASSER_BY: Ticket = 1 << 40;
+        let (now, ticket) = (self.time(), PASSER_BY);
+        let slots = transfers.iter().map(|it| it.transfer.slot()).collect();
+        let transfers = transfers.to_vec().verified(&self.network).unwrap();
+        self.gateways[1].submit(now, PASSER_BY, ticket, now.steady, &transfers);
+        self.input(1, Input::Withdraw { ticket, slots });
     }
 
     /// The first gateway's `clients` stop waiting for all that they have submitted.
@@ -346,7 +359,7 @@ impl World {
                 }
             }
             self.post(
-                due,
+                due + if gateway == 1 { self.sibling_lag } else { 0 },
                 Packet::Reply(gateway, validator, ReplyFrame { id, reply }),
             );
         }
@@ -390,8 +403,9 @@ impl World {
                     if matches!(message, SiblingMessage::Unconfirmed(..)) {
                         message = decode(&encode(&message)).unwrap();
                     }
+                    let lags = gateway == 0 && !matches!(message, SiblingMessage::Status(_));
                     self.post(
-                        self.now + BETWEEN_GATEWAYS,
+                        self.now + BETWEEN_GATEWAYS + if lags { self.sibling_lag } else { 0 },
                         Packet::Sibling(1 - gateway, message),
                     );
                 }
