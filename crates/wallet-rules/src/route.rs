@@ -5,7 +5,7 @@
 //!
 //! It sends an *early* copy if its gateway [ails](Condition::Ailing) while another is ready. In an outage none is ready,
 //! and after one all are busy, so neither brings a storm. A Byzantine gateway may seem well and yet hold a transfer for
-//! ever, so after some seconds another is asked in any case.
+//! ever, so after some seconds another is asked in any case. That is put off while every gateway is busy.
 
 use crate::Condition;
 use lantern_protocol::{api::Code, time::Backoff};
@@ -64,6 +64,8 @@ pub struct Route {
     left: Vec<Turn>,
     copy_after: Duration,
     copies: u32,
+    /// How often a copy has been put off.
+    put_off: u32,
     copy_at: Duration,
     /// When it began or last made progress, and the spares that it has named since.
     spares: (Duration, Vec<usize>),
@@ -92,6 +94,7 @@ impl Route {
             left: Vec::new(),
             copy_after,
             copies: 0,
+            put_off: 0,
             copy_at: now + copy_after,
             spares: (now, Vec::new()),
         }
@@ -112,6 +115,10 @@ impl Route {
             return Some(Move::Withdraw(self.leave(index)));
         }
 
+        if now >= self.copy_at && self.put_off + 1 < MAX_COPY_FACTOR && self.all_are_busy(choices) {
+            self.put_off += 1;
+            self.copy_at = now + self.copy_after;
+        }
         if now >= self.copy_at {
             match self.turns.iter_mut().find(|turn| turn.is_early) {
                 Some(early) => early.is_early = false,
@@ -133,6 +140,13 @@ impl Route {
         let turn = self.turns.iter_mut().find(is_due)?;
         turn.state = State::Asked { at: now };
         Some(Move::Ask(turn.gateway))
+    }
+
+    /// Whether those that it asks are busy, and no other is ready.
+    fn all_are_busy(&self, choices: &impl Choices) -> bool {
+        let is_ready = |gateway| choices.condition(gateway) == Condition::Ready;
+        (self.gateways()).all(|it| choices.condition(it) == Condition::Busy)
+            && !choices.order().into_iter().any(is_ready)
     }
 
     /// When [`Self::poll`] next has something to do, if nothing else happens.
@@ -211,7 +225,7 @@ impl Route {
     /// Some of the transfers have got receipts, so the wait for a copy begins again.
     pub fn progressed(&mut self, now: Duration) {
         self.spares = (now, Vec::new());
-        (self.copies, self.copy_at) = (0, now + self.copy_after);
+        (self.copies, self.put_off, self.copy_at) = (0, 0, now + self.copy_after);
     }
 
     /// Later transfers go only to `gateway`, if it is being asked. The driver withdraws from the others.

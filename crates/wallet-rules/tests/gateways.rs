@@ -123,3 +123,17 @@ fn a_hung_gateway_is_passed_over_by_the_time_of_its_connection_until_it_answers(
     hung.end_pulse(ms(9_002), Some(Ready));
     assert_eq!(hung.condition(ms(9_002)), Ready);
 }
+
+/// Z3504.
+#[test]
+fn while_every_gateway_is_busy_a_copy_is_put_off_but_not_for_ever() {
+    let mut route = waiting();
+    for at in [5_000, 10_000, 15_000] {
+        assert_eq!(moves(&mut route, at, [Busy, Ailing, Busy]), []);
+    }
+    assert_eq!(moves(&mut route, 20_000, [Busy; 3]), [Ask(1)]);
+
+    for conditions in [[Ready, Busy, Busy], [Busy, Busy, Ready], [Ailing, Busy, Busy]] {
+        assert_eq!(moves(&mut waiting(), 5_000, conditions), [Ask(1)]);
+    }
+}

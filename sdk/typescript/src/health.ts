@@ -96,9 +96,12 @@ export class Pulses {
     await sleep(2 * PULSE_MS, signal);
     while (!signal.aborted) {
       const allAil = asked().length > 0 && asked().every((url) => this.ails(url));
-      for (const url of allAil ? this.#gateways.keys() : asked()) void this.#take(url);
-      // They are frequent only while a copy could still be on time, so that a backlog's wallets ask little.
       const waited = performance.now() - began;
+      // A copy is soon due, unless the others are busy too.
+      const mayCopy =
+        waited >= LONGEST_PULSE_MS / 2 && asked().every((url) => this.condition(url) === "busy");
+      for (const url of allAil || mayCopy ? this.#gateways.keys() : asked()) void this.#take(url);
+      // They are frequent only while a copy could still be on time, so that a backlog's wallets ask little.
       await sleep(waited < 6 * PULSE_MS ? PULSE_MS : Math.min(waited, LONGEST_PULSE_MS), signal);
     }
 

@@ -12,8 +12,12 @@ import { alice, bob, network } from "./support/vectors.ts";
 
 const urls = inOrderFor(alice.address, ["https://a.example", "https://b.example", "https://c.example"]);
 
-/** What happens in four seconds on a mock clock, if no gateway confirms. A `pulse` gives a condition, and how long it takes. */
-async function requests(t: TestContext, pulse: (place: number, now: number) => [Condition, number]) {
+/** What happens in `spanMs` on a mock clock, if no gateway confirms. A `pulse` gives a condition, and how long it takes. */
+async function requests(
+  t: TestContext,
+  pulse: (place: number, now: number) => [Condition, number],
+  spanMs = 4000,
+) {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   let now = 0;
   const clock = t.mock.method(performance, "now", () => now);
@@ -32,7 +36,7 @@ async function requests(t: TestContext, pulse: (place: number, now: number) => [
     signal.throwIfAborted();
   };
   void sendWithRetries(alice.address, urls, 60_000, hold, undefined, undefined, pulses);
-  for (; now < 4000; now += 5, t.mock.timers.tick(5)) await new Promise(setImmediate);
+  for (; now < spanMs; now += 5, t.mock.timers.tick(5)) await new Promise(setImmediate);
   t.mock.timers.reset();
   clock.mock.restore();
   return events.join(", ");
@@ -64,6 +68,16 @@ test("no early copy joins a backlog, and none stays in an outage", async (t) => 
   assert.equal(
     await requests(t, (_, now) => [now > 100 ? "ailing" : "ready", 10]),
     "ask 0, ask 1, withdraw 1",
+  );
+});
+
+test("while every gateway is busy a copy is put off, but not for ever", async (t) => {
+  assert.equal(await requests(t, () => ["busy", 10], 19_000), "ask 0");
+  assert.equal(await requests(t, () => ["busy", 10], 21_000), "ask 0, ask 1");
+  assert.equal(await requests(t, (_, now) => [now > 100 ? "busy" : "ready", 10], 6000), "ask 0");
+  assert.equal(
+    await requests(t, (place, now) => [place > 0 && now > 1000 ? "ready" : "busy", 10], 6000),
+    "ask 0, ask 1",
   );
 });
 

@@ -120,6 +120,11 @@ impl Vigil<'_> {
         if all_ail && (!std::mem::replace(&mut self.has_asked_all, true) || is_due) {
             client.take_pulses();
         }
+        // A copy is soon due, unless the others are busy too.
+        let is_busy = |&index: &usize| outlook.condition(index) == Condition::Busy;
+        if is_due && self.began.elapsed() >= client.copy_after / 2 && asked.iter().all(is_busy) {
+            client.take_pulses();
+        }
         if is_due {
             self.next_pulse = Instant::now() + until_next_pulse(self.began.elapsed());
             (asked.iter()).for_each(|&index| client.begin_pulse(&client.gateways[index]));
