@@ -10,7 +10,7 @@
 use super::{Client, Failure, tuning::clients as tuning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_core::RateLimit;
-use lantern_protocol::{BASE_DEPTH, api::Code};
+use lantern_protocol::{BASE_DEPTH, Millis, api::Code};
 use lantern_safety::{Duration, Instant};
 use std::collections::BTreeMap;
 
@@ -41,6 +41,8 @@ pub struct Checking {
     pub all: usize,
     /// Those of the client in question.
     pub own: usize,
+    /// The steady time at which the oldest came that this client's next would wait behind.
+    pub oldest: Option<Millis>,
 }
 
 #[derive(Default)]

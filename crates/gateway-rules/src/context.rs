@@ -2,7 +2,7 @@
 
 use super::{
     Effect, Failure, Meter, Quorum, Response, Settings, Ticket, clients::Clients, lineups::Lineups,
-    owed::Owed, peers::Peers, rests::Rests, siblings::Siblings,
+    overload::Overload, owed::Owed, peers::Peers, rests::Rests, siblings::Siblings,
 };
 use crate::Time;
 use lantern_protocol::{
@@ -27,6 +27,7 @@ pub struct Context {
     pub lineups: Lineups,
     pub clients: Clients,
     pub rests: Rests,
+    pub overload: Overload,
     pub siblings: Siblings,
     pub effects: VecDeque<Effect>,
     pub meter: Meter,
@@ -49,6 +50,10 @@ impl Context {
             rests: Rests::new(
                 ahash::RandomState::with_seeds(seed, 7, 8, 9),
                 2 * settings.max_queue,
+            ),
+            overload: Overload::new(
+                ahash::RandomState::with_seeds(seed, 13, 14, 15),
+                settings.max_queue,
             ),
             peers: Peers::new(&network),
             lineups: Lineups::new(&network),

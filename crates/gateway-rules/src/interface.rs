@@ -211,6 +211,9 @@ pub struct Failure {
     /// With `pending`: why validators refuse it for now, if that may not be the last word. Siblings do not pass it on.
     #[borsh(skip)]
     pub reason: Option<Code>,
+    /// With `overloaded`: how long to stay away, if that is not the usual time.
+    #[borsh(skip)]
+    pub rest: Option<Millis>,
 }
 
 impl From<Code> for Failure {
@@ -221,6 +224,7 @@ impl From<Code> for Failure {
             blocked: None,
             has_heard_all: None,
             reason: None,
+            rest: None,
         }
     }
 }

@@ -26,6 +26,7 @@ mod lineups;
 mod long_turns;
 mod lookups;
 mod meter;
+mod overload;
 mod owed;
 mod pace;
 mod peers;
@@ -159,6 +160,24 @@ impl Gateway {
         self.submit.crowded_out(slot)
     }
 
+    /// In overload, the steady times at which those transfers came that have waited too long for their signature check.
+    pub fn stale(&self) -> std::ops::Range<Millis> {
+        let Context { now, overload, .. } = &self.context;
+        let stale = overload.stale(*now, tuning::overload::STALE_AFTER / 2);
+        stale.start.0..stale.end.0
+    }
+
+    /// Notes that the driver refuses these `slots` of `client` as [stale](Self::stale).
+    pub fn turn_away(&mut self, client: Client, slots: &[Slot]) {
+        let Context { now, overload, .. } = &mut self.context;
+        (slots.iter()).for_each(|&slot| overload.turn_away(*now, client, slot));
+    }
+
+    /// In overload, how long a transfer that gets `overloaded` should stay away.
+    pub fn rest(&self) -> Option<Millis> {
+        Some(self.context.overload.rest(self.context.now)?.0)
+    }
+
     /// As [`Input::Subscribe`], for one feed of from 1 to 1,024 `accounts`.
     pub fn subscribe(
         &mut self,
@@ -227,6 +246,7 @@ impl Gateway {
         context.quorums.clear();
 
         context.poll_status();
+        context.overload.tick(context.now);
         self.submit.tick(context, &mut self.reads);
         self.quorum_calls.tick(context);
         self.feed.tick(context, &mut self.reads);

@@ -653,6 +653,16 @@ impl Pool {
                 continue;
             }
 
+            // It gives way only to another that can take its place.
+            let queue = &self.schedule.queue;
+            if sender.is_stale(context) && queue.len() > queue.free(limits.window) {
+                for pooled in &sender.transfers {
+                    (context.overload).turn_away(now, pooled.client, pooled.signed.transfer.slot());
+                }
+                self.drop_sender(context, address, &Code::Overloaded.into());
+                continue;
+            }
+
             if let Some(slot) = self.doubts.slot_to_clear(context, sender)
                 && (sender.has_rival
                     || sender.held_back_for.is_some()

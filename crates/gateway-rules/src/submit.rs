@@ -82,13 +82,25 @@ impl Submit {
         transfers.retain(|signed| !matches!(self.pool.join(context, by, signed), Some(Ok(()))));
 
         let room = self.pool.room(context, by.owner, checking, transfers);
-        let refused = transfers
-            .drain(room.min(transfers.len())..)
-            .map(|signed| signed.transfer.slot())
-            .collect();
+        let crowded_out = transfers.drain(room.min(transfers.len())..);
+        let mut refused = Vec::from_iter(crowded_out.map(|signed| signed.transfer.slot()));
 
-        let copies = transfers.extract_if(.., |signed| context.siblings.has_checked(signed));
-        let copies = Vec::from_iter(copies);
+        let (now, client) = (context.now, by.owner.client);
+        let waiting = [
+            self.pool.queue().served_up_to(client),
+            checking.oldest.map(Instant),
+        ];
+        let oldest = waiting.into_iter().flatten().fold(now, Instant::min);
+        let mut copies = Vec::new();
+        transfers.retain(|signed| {
+            let (slot, is_a_copy) = (signed.transfer.slot(), context.siblings.has_checked(signed));
+            if !(context.overload).lets_in(now, (client, slot), is_a_copy, oldest) {
+                refused.push(slot);
+                return false;
+            }
+            copies.extend(is_a_copy.then_some(*signed));
+            !is_a_copy
+        });
         if !copies.is_empty() {
             self.submit(context, by, &copies);
         }
@@ -109,7 +121,11 @@ impl Submit {
                 continue;
             }
 
-            let pooled = if index < room {
+            let is_out = (context.overload).is_out(by.owner.client, signed.transfer.slot());
+            if is_out {
+                (context.overload).turn_away(context.now, by.owner.client, signed.transfer.slot());
+            }
+            let pooled = if index < room && !is_out {
                 self.pool.insert(context, by, *signed)
             } else {
                 self.pool
@@ -251,7 +267,8 @@ impl Submit {
             self.resolve(context, found);
         }
 
-        let has_backlog = self.flow.has_backlog(context);
+        let has_backlog =
+            self.flow.has_backlog(context) || context.overload.is_shedding(context.now);
         let was_announcing = context.siblings.is_announcing();
         if context
             .siblings
@@ -454,6 +471,7 @@ impl Submit {
         }
 
         round.receipts += queued.len();
+        context.overload.served(context.now, queued.len());
         (self.flow).voted(context, queued.len(), round.took(), round.network_delay);
         context.quorums.push(Quorum {
             batch: round.id,

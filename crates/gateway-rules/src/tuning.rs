@@ -157,6 +157,27 @@ pub mod pool {
     pub const MAX_WARY_LOOKUPS: usize = 1_024;
 }
 
+/// Turning away what the network cannot carry.
+pub mod overload {
+    use super::Duration;
+
+    /// New transfers and receipts are compared over this long, which holds several batches. To have no receipt for as long is an outage.
+    pub const SAMPLE: Duration = Duration(1_000);
+
+    /// Whether so many `new` transfers are an overload, beside so many `receipts`. With less of an excess the queue grows slowly,
+    /// and everyone's short wait is better than a few wallets' endless one.
+    pub fn is_excess(new: usize, receipts: usize) -> bool {
+        new > receipts + receipts / 4
+    }
+
+    /// A transfer that goes after this long still has its receipt within two seconds. It may wait half of that for its signature
+    /// check. One that comes back is let in only while the wait is under a quarter.
+    pub const STALE_AFTER: Duration = Duration(750);
+
+    /// The longest that a wallet is told to stay away. It may take half as long again, and is remembered for twice as long.
+    pub const LONGEST_REST: Duration = Duration(4_000);
+}
+
 /// What each client may hold and spend.
 pub mod clients {
     use super::Duration;

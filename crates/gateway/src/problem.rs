@@ -129,6 +129,7 @@ pub fn explain(failure: Failure) -> Problem {
         proof,
         blocked,
         reason,
+        rest,
         ..
     } = failure;
     let detail = match reason.unwrap_or(code) {
@@ -155,10 +156,12 @@ pub fn explain(failure: Failure) -> Problem {
         Some(_) => format!("{detail}, but it may still be paid, even if nobody sends it again"),
         None => detail.into(),
     };
+    let usual = problem(code, detail);
     Problem {
         proof,
         blocked,
-        ..problem(code, detail)
+        retry_after_ms: (rest.and_then(|ms| ms.try_into().ok())).or(usual.retry_after_ms),
+        ..usual
     }
 }
 

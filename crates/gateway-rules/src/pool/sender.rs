@@ -15,7 +15,7 @@ use crate::{
     context::{Context, RequestId},
     queue::{Places, Queue},
     siblings::{Passed, SiblingId},
-    tuning::pool as tuning,
+    tuning::{overload::STALE_AFTER, pool as tuning},
 };
 use lantern_protocol::{BASE_DEPTH, Lane, MAX_RUN, SignedTransfer, Slot, api::QueueCause};
 use lantern_safety::{Duration, Instant};
@@ -311,6 +311,17 @@ impl Sender {
                 (is_unsent || context.siblings.is_cut_off()) && self.home(context).is_some()
             }
         }
+    }
+
+    /// Whether an [overload](crate::overload) turns it away. It has then only queued, and for one client: otherwise an attacker
+    /// could age a victim's transfer in its own long line.
+    pub fn is_stale(&self, context: &Context) -> bool {
+        let has_only_queued = |it: &Pooled| it.client == self.owner.client && !it.sendings.has_left;
+        let stale = context.overload.stale(context.now, STALE_AFTER);
+        stale.contains(&self.transfers[0].arrived)
+            && self.settled_below == 0
+            && self.contest.is_none()
+            && self.transfers.iter().all(|it| has_only_queued(it))
     }
 
     /// How many consecutive transfers its next run takes. The more often it has failed, the fewer: validators check every

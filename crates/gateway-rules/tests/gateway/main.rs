@@ -26,6 +26,7 @@ mod refusals;
 mod rivals;
 mod runs;
 mod scripted;
+mod shedding;
 mod siblings;
 mod span;
 mod starving;
