@@ -19,6 +19,9 @@
 //! committee to work. While `f` or fewer have made that claim, only a few validators are asked. The
 //! rest are asked only if some of those few, other than the claimants, say that they have pruned
 //! the receipt.
+//!
+//! A gateway that has just started [checks](Lookups::check) every slot, and payments wait for that. Nearly all are unsettled,
+//! and a denial costs nothing. So everyone is asked at once, for as long as such checks keep ending in denials.
 
 use super::{
     Client, Effect, Failure, Response, Ticket,
@@ -67,6 +70,8 @@ struct WantedSlot {
     /// The latest client in whose line the pool has put it.
     queued_for: Option<Client>,
     is_open: bool,
+    /// Whether nothing suggests that it is settled.
+    is_check: bool,
 }
 
 impl WantedSlot {
@@ -89,6 +94,8 @@ struct Lookup {
     widened: Option<Instant>,
     reminded: Instant,
     receipt: Option<Box<Receipt>>,
+    /// Whether anyone has said that it is busy, as one does that holds a lock on the slot.
+    may_be_held: bool,
     unsettled: BTreeSet<ValidatorId>,
     /// How many of those said "undecided".
     undecided: usize,
@@ -119,6 +126,8 @@ pub struct Lookups {
     called: VecDeque<Slot>,
     pooled: Calls<Slot>,
     is_pools_turn: bool,
+    /// How many more checks may ask everyone at once. Each that ends in denials earns two.
+    wide_checks: usize,
     open: BTreeMap<RequestId, Lookup>,
 }
 
@@ -132,6 +141,7 @@ impl Lookups {
             called: VecDeque::new(),
             pooled: Calls::new(MAX_BATCH),
             is_pools_turn: false,
+            wide_checks: tuning::MAX_OVERDUE,
             open: BTreeMap::new(),
         }
     }
@@ -211,6 +221,12 @@ impl Lookups {
         }
     }
 
+    /// The same, for a `slot` that is most likely unsettled.
+    pub fn check(&mut self, client: Client, slot: Slot) {
+        self.wanted.entry(slot).or_default().is_check = true;
+        self.ask(client, slot, true, &[]);
+    }
+
     /// The slot whose turn it is. It may have been started or dropped since it was queued.
     fn next_slot(&mut self) -> Option<Slot> {
         self.is_pools_turn = !self.is_pools_turn;
@@ -240,6 +256,7 @@ impl Lookups {
                 lookup.unsettled.insert(from);
                 lookup.undecided += usize::from(!is_outright);
             }
+            Reply::Rejected(RequestError::Busy) => lookup.may_be_held = true,
             Reply::Rejected(RequestError::Fenced) => drop(lookup.refusers.insert(from)),
             _ => {}
         }
@@ -277,6 +294,9 @@ impl Lookups {
             let silent = || (context.network.validators()).filter(|&it| !lookup.has_answered(it));
             let has_heard_all = silent().next().is_none();
             let wanted = self.wanted.get_mut(&lookup.slot).expect("it is open");
+            if wanted.is_check && result == Err(Code::NotFound) {
+                self.wide_checks = (self.wide_checks + 2).min(tuning::MAX_OPEN);
+            }
             let goes_on = result == Err(Code::ReceiptExpired)
                 && context.now < lookup.started + tuning::TRANSFERS_PATIENCE
                 && wanted.askers.len() <= may_linger
@@ -370,17 +390,24 @@ impl Lookups {
         self.open.insert(id, lookup);
     }
 
-    /// Asks a few of the validators that said the slot is settled, or else a few that are prompt.
+    /// Asks a few of the validators that said the slot is settled, or else a few that are prompt. A check may ask all.
     fn start(&mut self, context: &mut Context, slot: Slot) {
         let hints = self.wanted[&slot].hints.clone();
-        let mut likely = if hints.is_empty() {
+        let is_wide = self.wanted[&slot].is_check && self.wide_checks > 0;
+        self.wide_checks -= usize::from(is_wide);
+        let mut likely = if is_wide {
+            context.peers.up().collect()
+        } else if hints.is_empty() {
             context.peers.prompt(context.now)
         } else {
             hints
         };
         let id = context.next_id();
         context.owed.sift(context.now, id, &mut likely);
-        let asked = draw(context, likely, tuning::FIRST_FANOUT);
+        let asked = match is_wide {
+            true => likely,
+            false => draw(context, likely, tuning::FIRST_FANOUT),
+        };
         let lookup = Lookup {
             slot,
             lineup: context.lineups.current().clone(),
@@ -388,9 +415,10 @@ impl Lookups {
             started: context.now,
             first_askers: self.wanted[&slot].askers.len(),
             asked: asked.iter().copied().collect(),
-            widened: None,
+            widened: is_wide.then_some(context.now),
             reminded: context.now,
             receipt: None,
+            may_be_held: false,
             unsettled: BTreeSet::new(),
             undecided: 0,
             not_kept: BTreeSet::new(),
@@ -449,11 +477,24 @@ impl Lookup {
             .asked
             .iter()
             .all(|validator| self.has_answered(*validator) || self.refusers.contains(validator));
-        let has_waited = context.now >= self.widened.unwrap_or(self.started) + wait;
+        let last_asked = self.widened.unwrap_or(self.started);
+        let has_waited = context.now >= last_asked + wait;
+        // A holder says so at once, and is then given time to finish. A check need not wait so long for one that says nothing.
+        let is_free = || {
+            let has_had_time = |&it: &ValidatorId| {
+                self.has_answered(it)
+                    || context.now >= last_asked + context.peers.delay(it) + tuning::DISK_TIME
+            };
+            wanted.is_check
+                && wanted.is_only_for_the_pool()
+                && !self.may_be_held
+                && self.undecided == 0
+                && self.asked.iter().all(has_had_time)
+        };
         // With `f` or fewer who have settled the slot, one may be honest, so those do not count towards "not settled".
         let expired = self.not_kept.len() > context.network.faults();
         let denials = self.unsettled.len() + if expired { self.not_kept.len() } else { 0 };
-        if denials >= context.network.quorum() && (all_answered || has_waited) {
+        if denials >= context.network.quorum() && (all_answered || has_waited || is_free()) {
             return Some(Err(if expired {
                 Code::ReceiptExpired
             } else {

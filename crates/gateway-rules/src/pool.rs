@@ -80,8 +80,9 @@ pub struct Runs {
     pub repeats: usize,
     /// The slots to look up, for senders whose runs may be replays, each with the client in whose turn that is done.
     pub to_look_up: Vec<(Client, Slot)>,
-    /// The same, for senders that [wait](doubts) until a quorum has denied the receipt.
-    pub to_clear: Vec<(Client, Slot)>,
+    /// The same, for senders that [wait](doubts) until a quorum has denied the receipt. Each says whether there is a sign
+    /// of another transfer.
+    pub to_clear: Vec<(Client, Slot, bool)>,
     /// Whether any of those was held back before.
     pub is_stalled: bool,
 }
@@ -676,7 +677,7 @@ impl Pool {
                     self.drop_sender(context, address, &Code::Pending.into());
                     continue;
                 }
-                runs.to_clear.push((sender.owner.client, slot));
+                (runs.to_clear).push((sender.owner.client, slot, is_stalled || sender.has_rival));
                 let until = now + tuning::SWEEP_INTERVAL;
                 self.schedule.set_state(sender, State::BackingOff { until });
                 continue;

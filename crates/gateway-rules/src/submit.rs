@@ -360,8 +360,11 @@ impl Submit {
         for (client, slot) in to_look_up {
             self.lookups.ask(client, slot, false, &[]);
         }
-        for (client, slot) in to_clear {
-            self.lookups.ask(client, slot, true, &[]);
+        for (client, slot, is_suspect) in to_clear {
+            match is_suspect {
+                true => self.lookups.ask(client, slot, true, &[]),
+                false => self.lookups.check(client, slot),
+            }
         }
         if is_stalled {
             // Validators may need a relay to join, or to finish, and no batch of ours would show that.

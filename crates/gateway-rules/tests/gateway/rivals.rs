@@ -562,3 +562,42 @@ fn a_home_checks_the_slots_of_a_sibling_whose_memory_has_overflowed() {
     assert_eq!(world.confirmed[0].0, other.transfer);
     assert!(!was_sent(&world, &rival), "the rival was forwarded");
 }
+
+/// A gateway starts beside a network that always has locks, 160 ms away, with two of seven in this `role`.
+fn started(role: Role) -> World {
+    let mut world = World::new(7, 160);
+    world.cast(0..2, role);
+    world.validators.iter_mut().for_each(|it| it.locked = 1);
+    world.gateways[0] = Gateway::new(world.network.clone(), Settings::default(), 3);
+    world.run(500);
+    world
+}
+
+#[test]
+fn a_new_gateways_check_costs_one_round_trip_and_a_little_for_those_that_never_answer() {
+    let slowest = [Role::Honest, Role::Dark, Role::Hoarder].map(|role| {
+        let mut world = started(role);
+        for sender in 0..100 {
+            world.submit(0, 1, vec![world.transfer(sender, 0, 200, 1)]);
+            world.run(50);
+        }
+        world.run(2_000);
+        assert_eq!(world.confirmed.len(), 100);
+        world.slowest()
+    });
+    println!("{slowest:?}");
+    assert!(slowest[0] <= 350 && slowest.iter().all(|ms| *ms <= 450), "{slowest:?}");
+}
+
+#[test]
+fn replays_at_a_new_gateway_do_not_have_every_validator_make_their_receipts() {
+    let mut world = started(Role::Honest);
+    let paid = crate::load::pay(&world, 0..500, 1);
+    world.submit(1, 1, paid.clone());
+    world.run(1_000);
+    world.submit(0, 1, paid);
+    world.run(3_000);
+    assert_eq!(world.confirmed.len(), 1_000);
+    let made: usize = world.looked_up.iter().sum();
+    assert!((1_000..1_100).contains(&made), "{made}");
+}
