@@ -273,6 +273,19 @@ impl Peers {
         able.count() >= self.quorum
     }
 
+    /// Those that cannot vote for us.
+    pub fn unable(&self, now: Instant) -> Vec<ValidatorId> {
+        let all = (0..).zip(&self.peers);
+        Vec::from_iter(all.filter_map(|(id, peer)| (!self.can_vote(peer, now)).then_some(id)))
+    }
+
+    /// Whether a gateway that these validators are `unable` to vote for has a quorum, without those that withhold votes from us.
+    pub fn leaves_a_quorum(&self, now: Instant, unable: &[ValidatorId]) -> bool {
+        let all = (0..).zip(&self.peers);
+        let left = all.filter(|(id, peer)| !unable.contains(id) && !peer.withholds_votes(now));
+        left.count() >= self.quorum
+    }
+
     fn can_vote(&self, peer: &Peer, now: Instant) -> bool {
         peer.is_fit(now, &self.clock_offsets) && !peer.withholds_votes(now)
     }

@@ -29,7 +29,9 @@ use super::{
     tuning::{flow::CALM_INTERVAL, peers::URGENT_POLL_INTERVAL, siblings as tuning},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot, api::Code};
+use lantern_protocol::{
+    Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot, ValidatorId, api::Code,
+};
 use lantern_safety::{Duration, Instant};
 use siphasher::sip::SipHasher13;
 use std::collections::{BTreeMap, VecDeque};
@@ -55,6 +57,8 @@ pub enum SiblingMessage {
     Unconfirmed(Vec<Slot>, Failure),
     /// The speaker has queued these, and knows of no sibling that has.
     Holds(Vec<Holding>),
+    /// The validators that cannot vote for the speaker, as far as it knows.
+    Lacks(Vec<ValidatorId>),
 }
 
 /// Stands for [`Failure::has_heard_all`], as the last slot of a [`SiblingMessage::Unconfirmed`] that says `receipt_expired`.
@@ -67,7 +71,7 @@ const ALL_HEARD: Slot = Slot {
 impl SiblingMessage {
     /// Whether a sibling that speaks this `version` of the wire can decode it. If not, it can do without.
     pub fn is_known_in(&self, version: u8) -> bool {
-        version >= 6 || !matches!(self, Self::Holds(_))
+        version >= 6 || !matches!(self, Self::Holds(_) | Self::Lacks(_))
     }
 
     pub(super) fn unconfirmed(mut slots: Vec<Slot>, failure: Failure) -> Self {
@@ -117,6 +121,9 @@ struct Sibling {
     status: SiblingStatus,
     /// Since when it has had a quorum while we have had none.
     better_off_since: Option<Instant>,
+    lacks: Vec<ValidatorId>,
+    /// Whether it would have a quorum even without those that withhold votes from us. An idle gateway cannot know who does.
+    is_promising: bool,
     to_hold: Vec<Holding>,
     to_pass: Vec<Passed>,
     /// Each with how many of `to_pass` came before it.
@@ -293,7 +300,9 @@ impl Siblings {
         // This is rendezvous hashing, so a gateway that comes or goes moves only its own senders.
         let score = |salt| SipHasher13::new_with_keys(salt, 0).hash(&slot.sender.0);
         let homes = self.own.is_cut_off.then_some(&self.homes)?;
-        homes.iter().max_by_key(|(_, salt)| score(*salt))?.0
+        let is_promising = |home: Holder| home.is_some_and(|it| self.all[it].is_promising);
+        let best = (homes.iter()).max_by_key(|(home, salt)| (is_promising(*home), score(*salt)));
+        best?.0
     }
 
     /// Who holds `slot`, if that can still be a home.
@@ -398,6 +407,10 @@ impl Siblings {
         }
     }
 
+    pub fn set_lacks(&mut self, from: SiblingId, validators: Vec<ValidatorId>) {
+        self.all[from].lacks = validators;
+    }
+
     pub fn set_status(&mut self, now: Instant, from: SiblingId, status: SiblingStatus) {
         let sibling = &mut self.all[from];
         sibling.hear(now);
@@ -438,6 +451,7 @@ impl Siblings {
             let is_better_off = !has_quorum && sibling.status.has_quorum && sibling.is_live(now);
             let since = sibling.better_off_since.unwrap_or(now);
             sibling.better_off_since = is_better_off.then_some(since);
+            sibling.is_promising = is_better_off && peers.leaves_a_quorum(now, &sibling.lacks);
             is_cut_off |= is_better_off && now >= since + tuning::CUT_OFF_AFTER;
         }
 
@@ -497,12 +511,13 @@ impl Siblings {
 
     /// Sends what has gathered for each sibling. Withdrawals go first, since a transfer that was taken back
     /// may have been passed again since.
-    pub fn flush(&mut self, now: Instant, effects: &mut VecDeque<Effect>) {
+    pub fn flush(&mut self, now: Instant, peers: &Peers, effects: &mut VecDeque<Effect>) {
         let is_status_due = now >= self.next_status;
         if is_status_due {
             self.next_status = now + tuning::STATUS_INTERVAL;
         }
 
+        let lacks = (is_status_due && !self.all.is_empty()).then(|| peers.unable(now));
         for (to, sibling) in self.all.iter_mut().enumerate() {
             let (withdrawn, passed) = sibling.take_gathered();
             // These go with the status, so that many siblings do not multiply the messages.
@@ -511,6 +526,7 @@ impl Siblings {
             let messages = (is_status_due
                 .then_some(SiblingMessage::Status(self.own))
                 .into_iter())
+            .chain(lacks.clone().map(SiblingMessage::Lacks))
             .chain(held.map(|held| SiblingMessage::Holds(held.to_vec())))
             .chain(
                 withdrawn

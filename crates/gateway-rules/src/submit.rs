@@ -187,6 +187,7 @@ impl Submit {
                 }
             }
             SiblingMessage::Holds(held) => context.siblings.hear_holdings(context.now, from, &held),
+            SiblingMessage::Lacks(validators) => context.siblings.set_lacks(from, validators),
             SiblingMessage::Withdraw(slots) => self.withdraw(context, ticket, &slots),
             SiblingMessage::Confirmed(Bundle {
                 inclusions,
@@ -290,7 +291,9 @@ impl Submit {
             self.issue(context);
         }
         self.flow.watch(context.now, self.pool.queue());
-        context.siblings.flush(context.now, &mut context.effects);
+        context
+            .siblings
+            .flush(context.now, &context.peers, &mut context.effects);
     }
 
     /// The committee has changed. Every run that waits for votes is batched again at once, and that is no fault of its sender's.

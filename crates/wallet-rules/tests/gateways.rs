@@ -133,7 +133,11 @@ fn while_every_gateway_is_busy_a_copy_is_put_off_but_not_for_ever() {
     }
     assert_eq!(moves(&mut route, 20_000, [Busy; 3]), [Ask(1)]);
 
-    for conditions in [[Ready, Busy, Busy], [Busy, Busy, Ready], [Ailing, Busy, Busy]] {
+    for conditions in [
+        [Ready, Busy, Busy],
+        [Busy, Busy, Ready],
+        [Ailing, Busy, Busy],
+    ] {
         assert_eq!(moves(&mut waiting(), 5_000, conditions), [Ask(1)]);
     }
 }

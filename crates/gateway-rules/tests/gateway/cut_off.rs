@@ -5,8 +5,11 @@ use crate::{
     scripted::{Role, Scripted},
     world::{EPOCH, World},
 };
-use lantern_gateway_rules::Settings;
-use lantern_protocol::wire::{Phase, Request};
+use lantern_gateway_rules::{Effect, Input, Settings, SiblingMessage};
+use lantern_protocol::{
+    decode, encode,
+    wire::{Phase, Request},
+};
 
 /// Four validators, 200 ms away, of which `count` stall just before a transfer comes.
 fn stalled(count: usize) -> World {
@@ -197,22 +200,36 @@ fn a_gateway_that_needs_a_vote_which_never_comes_soon_pays_through_its_sibling()
     assert!(took < 12_000, "it sat out two rounds: {took} ms");
 }
 
-/// What is left of Z1705.
+/// Bug Z1705. The second gateway is idle, and so believes that it has a quorum. The test plays a third, which has every link.
 #[test]
-#[should_panic(expected = "it was passed to a dead home")]
 fn an_idle_sibling_that_lacks_the_same_link_is_no_home() {
     let settings = Settings {
-        siblings: 1,
+        siblings: 2,
         ..Settings::default()
     };
     let mut world = World::with_settings(4, 20, settings);
     world.cast(0..1, Role::Selective);
     set_links(&mut world, 0..2, 3..4, false);
-    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
-    world.run(10_000);
+    let (sibling, up) = (1, true);
+    world.input(0, Input::SiblingLink { sibling, up });
+    world.submit(0, 1, crate::load::pay(&world, 0..20, 1));
+
+    let (salt, has_backlog, has_quorum, is_cut_off) = (7u64, false, true, false);
+    let status = encode(&(0u8, salt, has_backlog, has_quorum, is_cut_off));
+    for _ in 0..100 {
+        world.input(0, Input::Sibling(sibling, decode(&status).unwrap()));
+        world.run(100);
+    }
+    let passed = world.effects.iter().map(|effect| match effect {
+        Effect::Tell {
+            message: SiblingMessage::Pass(passed),
+            ..
+        } => passed.len(),
+        _ => 0,
+    });
     assert_eq!(
-        world.gateways[1].load().0,
-        0,
+        (world.gateways[1].load().0, passed.sum()),
+        (0, 20),
         "it was passed to a dead home"
     );
 }

@@ -586,7 +586,10 @@ fn a_new_gateways_check_costs_one_round_trip_and_a_little_for_those_that_never_a
         world.slowest()
     });
     println!("{slowest:?}");
-    assert!(slowest[0] <= 350 && slowest.iter().all(|ms| *ms <= 450), "{slowest:?}");
+    assert!(
+        slowest[0] <= 350 && slowest.iter().all(|ms| *ms <= 450),
+        "{slowest:?}"
+    );
 }
 
 #[test]

@@ -51,7 +51,10 @@ impl Payers {
             let later = self.resting.split_off(&now);
             let rested = std::mem::replace(&mut self.resting, later);
             let mut slots = Vec::from_iter(rested.into_values().flatten());
-            for (signed, number) in pay(&self.world, wallets.clone(), 1).into_iter().zip(wallets) {
+            for (signed, number) in pay(&self.world, wallets.clone(), 1)
+                .into_iter()
+                .zip(wallets)
+            {
                 slots.push(signed.transfer.slot());
                 (self.unpaid).insert(signed.transfer.slot(), (client(number), signed, now));
             }
@@ -153,7 +156,12 @@ fn a_light_client_is_never_turned_away_beside_a_flood() {
     payers.measure();
     payers.offer(300, 5, client);
     assert!(payers.refusals.len() > 15_000);
-    assert!(payers.refused.keys().all(|slot| payers.unpaid.get(slot).is_none_or(|it| it.0 == 0)));
+    assert!(
+        payers
+            .refused
+            .keys()
+            .all(|slot| payers.unpaid.get(slot).is_none_or(|it| it.0 == 0))
+    );
     assert!(payers.refusals.iter().all(|(client, _)| *client == 0));
     payers.waits.retain(|(client, _)| *client == 1);
     assert!(payers.waits.len() >= 1_400 && longest(&payers.waits) <= 1_000);

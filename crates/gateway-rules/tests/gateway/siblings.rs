@@ -141,7 +141,10 @@ fn copies_that_flee_a_slow_sibling_are_not_passed_back_to_it() {
     world.submit(1, 1, transfers.clone());
     world.run(2_500);
     assert!(world.gateways[0].has_backlog());
-    assert_eq!(world.gateways.each_ref().map(|it| it.is_busy()), [false, true]);
+    assert_eq!(
+        world.gateways.each_ref().map(|it| it.is_busy()),
+        [false, true]
+    );
 
     world.submit(0, 2, transfers[39_900..].to_vec());
     world.run(200);

@@ -398,7 +398,7 @@ impl World {
                     self.last = Some(bundle);
                 }
                 Effect::Tell { .. } if self.are_siblings_cut => {}
-                Effect::Tell { mut message, .. } => {
+                Effect::Tell { to: 0, mut message } => {
                     // Parts of a failure have no bytes.
                     if matches!(message, SiblingMessage::Unconfirmed(..)) {
                         message = decode(&encode(&message)).unwrap();
