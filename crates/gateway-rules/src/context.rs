@@ -28,6 +28,8 @@ pub struct Context {
     pub clients: Clients,
     pub rests: Rests,
     pub overload: Overload,
+    /// When the transfer came that the driver checks next.
+    pub next_to_check: Option<Instant>,
     pub siblings: Siblings,
     pub effects: VecDeque<Effect>,
     pub meter: Meter,
@@ -55,6 +57,7 @@ impl Context {
                 ahash::RandomState::with_seeds(seed, 13, 14, 15),
                 settings.max_queue,
             ),
+            next_to_check: None,
             peers: Peers::new(&network),
             lineups: Lineups::new(&network),
             network,

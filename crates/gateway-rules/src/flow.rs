@@ -201,12 +201,18 @@ impl Flow {
     }
 
     /// Whether transfers miss batches, and wait for twice the queueing that we accept, here and at validators together.
-    /// Wallets will soon send copies. A queue that is never empty, but moves quickly, is no backlog.
+    /// Wallets will soon send copies. A queue that is never empty, but moves quickly, is no backlog. So long a wait for a
+    /// signature check is one, and so is overload.
     pub fn has_backlog(&self, context: &Context) -> bool {
+        let too_long = Duration(context.settings.queueing_ms) * 2;
+        if context.overload.is_shedding(context.now)
+            || (context.next_to_check).is_some_and(|came| context.now >= came + too_long)
+        {
+            return true;
+        }
         let Some(lap) = self.lap else { return false };
         let missed = lap.last.max(context.now - lap.began) - self.interval(context);
-        missed > tuning::CALM_INTERVAL
-            && missed + self.standing_queue >= Duration(context.settings.queueing_ms) * 2
+        missed > tuning::CALM_INTERVAL && missed + self.standing_queue >= too_long
     }
 }
 

@@ -160,6 +160,11 @@ impl Gateway {
         self.submit.crowded_out(slot)
     }
 
+    /// Tells it the steady time at which the transfer came whose signature is checked next. A long wait there is a backlog too.
+    pub fn set_next_to_check(&mut self, came: Option<Millis>) {
+        self.context.next_to_check = came.map(Instant);
+    }
+
     /// In overload, the steady times at which those transfers came that have waited too long for their signature check.
     pub fn stale(&self) -> std::ops::Range<Millis> {
         let Context { now, overload, .. } = &self.context;

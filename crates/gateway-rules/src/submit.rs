@@ -268,8 +268,7 @@ impl Submit {
             self.resolve(context, found);
         }
 
-        let has_backlog =
-            self.flow.has_backlog(context) || context.overload.is_shedding(context.now);
+        let has_backlog = self.flow.has_backlog(context);
         let was_announcing = context.siblings.is_announcing();
         if context
             .siblings

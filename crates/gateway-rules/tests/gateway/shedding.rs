@@ -219,3 +219,15 @@ fn an_attacker_cannot_have_anothers_transfer_turned_away_by_sending_it_first() {
     payers.offer(200, 3, |_| 1);
     assert!(!payers.unpaid.contains_key(&slot) && !payers.refused.contains_key(&slot));
 }
+
+/// Wallets would otherwise send it copies, and its siblings would not know what it holds.
+#[test]
+fn a_gateway_that_is_behind_with_its_signatures_is_busy() {
+    let mut world = World::new(4, 100);
+    world.gateways[0].set_next_to_check(Some(world.now));
+    let is_busy = [500, 1_200].map(|span| {
+        world.run(span);
+        world.gateways[0].is_busy()
+    });
+    assert_eq!(is_busy, [false, true]);
+}
