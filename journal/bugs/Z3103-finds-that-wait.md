@@ -6,8 +6,6 @@ Models found these, as testers and as readers. None has a test in CI. Each gets 
 
 | Id | What happens | How it is known | A likely cure |
 |---|---|---|---|
-| Z3502 | In a backlog, every gateway passes a share of its senders to each sibling, however slow. Some then wait over 30 s | [At full size, and on one machine](../runs/full-size-0.2.0.md) | Pass on only senders that have come twice, or what a cut-off gateway cannot send |
-| Z3504 | In overload, copies crowd out receipts, and 6% of payments were never confirmed | Measured on one machine | Drop copies before they cost a signature or the engine's time |
 | Z3307 | Wallets choose a near gateway, so two devices in two regions can split the votes ([W27](W27-two-devices-split-the-votes.md)) | Only read in the code | One order of gateways, unless the key has one device. Its cost is unmeasured |
 | Z3108 | With its books 30 ms away, a shop takes 0.6 s to open an invoice, and 6 s for a withdrawal | One run at each distance | Fewer statements in turn, under the one lock for writes |
 | Z3112 | While a backup holds a snapshot of PostgreSQL, each write slows the next: from 208 invoices a second to 85, after 12,000 | Measured | Update no row in every write |
