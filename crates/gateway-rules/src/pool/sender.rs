@@ -356,6 +356,9 @@ impl Sender {
             .as_ref()
             .map_or(Duration::ZERO, |stall| context.now - stall.since);
         let backoff = tuning::RETRY_BACKOFF.limit(stalled_for / 4);
+        // In overload its money may have been turned away, and each try takes a payment's place.
+        let rest = context.overload.rest(context.now).unwrap_or_default();
+        let backoff = backoff.max(stalled_for.min(rest));
         backoff.max(context.clients.least_backoff(self.transfers[0].client))
     }
 

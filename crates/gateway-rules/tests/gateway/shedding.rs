@@ -2,7 +2,7 @@
 
 use crate::{backlog::set_links, load::pay, world::World};
 use lantern_gateway_rules::{Client, Settings};
-use lantern_protocol::{Millis, SignedTransfer, Slot, api::Code};
+use lantern_protocol::{Millis, SignedTransfer, Slot, Transfer, api::Code, wire::Request};
 use std::collections::BTreeMap;
 
 /// What validators carry in a second.
@@ -19,6 +19,7 @@ struct Payers {
     refusals: Vec<(Client, Millis)>,
     checked: u64,
     refused: BTreeMap<Slot, u32>,
+    batched: Vec<Transfer>,
 }
 
 impl Payers {
@@ -34,6 +35,7 @@ impl Payers {
             refusals: Vec::new(),
             checked: 0,
             refused: BTreeMap::new(),
+            batched: Vec::new(),
         }
     }
 
@@ -90,6 +92,11 @@ impl Payers {
         for (transfer, _) in self.world.confirmed.drain(..) {
             if let Some((client, _, due)) = self.unpaid.remove(&transfer.slot()) {
                 self.waits.push((client, self.world.now - due));
+            }
+        }
+        for (_, request) in self.world.requests() {
+            if let Request::Vote(signed) = request {
+                self.batched.extend(signed.batch.transfers());
             }
         }
         self.world.effects.clear();
@@ -212,10 +219,13 @@ fn an_attacker_cannot_have_anothers_transfer_turned_away_by_sending_it_first() {
     (payers.unpaid).insert(slot, (2, signed, payers.world.now));
     payers.send(1, vec![signed]);
     // Nothing leaves meanwhile, so it is stale when its turn comes.
-    set_links(&mut payers.world, 0..1, 0..2, false);
+    payers.send(1, pay(&payers.world, 1 << 41..(1 << 41) + 6_000, 1));
+    for filler in pay(&payers.world, 1 << 41..(1 << 41) + 6_000, 1) {
+        (payers.unpaid).insert(filler.transfer.slot(), (1, filler, payers.world.now));
+    }
+    (0..4).for_each(|validator| payers.world.stall(validator, 900));
     payers.world.run(780);
     payers.send(2, vec![signed]);
-    set_links(&mut payers.world, 0..1, 0..2, true);
     payers.offer(200, 3, |_| 1);
     assert!(!payers.unpaid.contains_key(&slot) && !payers.refused.contains_key(&slot));
 }
@@ -230,4 +240,18 @@ fn a_gateway_that_is_behind_with_its_signatures_is_busy() {
         world.gateways[0].is_busy()
     });
     assert_eq!(is_busy, [false, true]);
+}
+
+/// Its money may have been turned away, and each try costs validators as much as a payment.
+#[test]
+fn a_transfer_that_waits_for_its_money_is_tried_rarely_in_overload() {
+    let mut payers = Payers::new();
+    payers.offer(200, 10, |_| 1);
+    let unfunded = payers.world.transfer(1 << 40, 0, 2, u64::MAX / 2);
+    payers.send(2, vec![unfunded]);
+    payers.batched.clear();
+    payers.offer(200, 12, |_| 1);
+    let tries = payers.batched.iter().filter(|it| **it == unfunded.transfer);
+    let tries = tries.count();
+    assert!((3..=8).contains(&tries), "{tries} tries");
 }

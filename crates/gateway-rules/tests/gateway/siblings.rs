@@ -6,8 +6,8 @@ use crate::{
     scripted::{OPENING_BALANCE, Role},
     world::World,
 };
-use lantern_gateway_rules::{Failure, Input, Settings, SiblingMessage};
-use lantern_protocol::{Digest, SignedTransfer, Slot, api::Code};
+use lantern_gateway_rules::{Effect, Failure, Input, Settings, SiblingMessage};
+use lantern_protocol::{Digest, SignedTransfer, Slot, api::Code, decode, encode};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -589,4 +589,36 @@ fn through_random_withdrawals_no_sound_transfer_gets_its_rivals_refusal() {
         confirmed += world.confirmed.len();
     }
     assert!(refused > 0 && confirmed > 0, "{refused} and {confirmed}");
+}
+
+/// The test plays a third gateway. It says that it holds all that the first does, and then confirms nothing.
+#[test]
+fn copies_are_taken_back_from_a_home_that_is_heard_and_confirms_nothing() {
+    let settings = Settings {
+        siblings: 2,
+        ..Settings::default()
+    };
+    let mut world = World::with_settings(4, 100, settings);
+    world.cost_us = 400;
+    let (sibling, up) = (1, true);
+    world.input(0, Input::SiblingLink { sibling, up });
+    let (salt, has_backlog, has_quorum, is_cut_off) = (u64::MAX, true, true, false);
+    let status = encode(&(0u8, salt, has_backlog, has_quorum, is_cut_off));
+
+    world.submit(0, 1, pay(&world, 0..12_000, 1));
+    let mut paid = Vec::new();
+    for _ in 0..160 {
+        world.input(0, Input::Sibling(sibling, decode(&status).unwrap()));
+        for effect in std::mem::take(&mut world.effects) {
+            if let Effect::Tell { message, .. } = effect
+                && matches!(message, SiblingMessage::Holds(_))
+            {
+                world.input(0, Input::Sibling(sibling, message));
+            }
+        }
+        world.run(100);
+        paid.push(world.confirmed.len());
+    }
+    assert!(paid[50] < 10_000, "some were passed");
+    assert_eq!((paid[159], world.codes()), (12_000, vec![]));
 }
