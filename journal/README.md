@@ -98,6 +98,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | Page | What was decided | Status |
 |---|---|---|
 | [One queue](decisions/one-queue.md) | The flow control: a backlog waits once, in order, at a gateway. | Holds |
+| [Overload, and siblings that pass only copies](decisions/overload.md) | What would only be late is turned away. Also why a drain had halved. | Holds |
 | [Idle accounts first](decisions/idle-accounts-first.md) | In a flood from many addresses, half of the window goes by account. | Partly holds |
 | [One flow controller](decisions/one-flow-controller.md) | What slow payments waited for in the gateway, and what haste costs. | Holds |
 | [Haste in a short queue](decisions/haste-in-a-short-queue.md) | Each millisecond of the tail against its floor, and why repeats had stopped at full size. | Holds |

@@ -2022,3 +2022,15 @@ A model that wrote none of these changes read them, up to `d7d39224`. It ran not
 | The room in bytes | Yes | They went with their rules. Nothing now sends a burst at a nearly full store and measures it, since a real budget is too large for a test | |
 | The seeds that once failed | No | All but two now run in version 2, so they are other runs. Each of their bugs has a scripted test, by their comment | |
 | `P3/signed-twice-after-loss`, `receipt`, `judge_list`, and the shop's tests of U15, Z170 and Z1875 | Yes | Stricter | |
+## Siblings pass only copies
+
+These relied on [hashed homes](decisions/overload.md#siblings), which were the bug. All are in `gateway-rules/tests/gateway`. The tests with impatient wallets are unchanged.
+
+| Test | What changed |
+|---|---|
+| Seven in `siblings.rs`, of dead and stalled siblings and of withdrawals | Half of their senders now try the second gateway first, so that half are still passed. They demand the same. One withdraws around another ten senders, of which five are passed |
+| `the_last_gateway_to_notice_an_outage_…` | It demanded that about half be passed. It now demands that none is |
+| Those of a sick sibling, in `starving.rs` | Half of their wallets try the sibling first. `wallets_that_rest_for_long_…` tries 300 ms later, for the same 3 s, since the sibling must first have said what it holds. All still pass without `Pool::reclaim`, so `copies_are_taken_back_from_a_home_…` was added, which does not |
+| `an_idle_sibling_that_lacks_the_same_link_is_no_home` | An expected failure, with two gateways. To pass nothing to the only sibling is wrong if the liar would vote for it. It now has a third, and demands that all goes there |
+
+Older tests of overload, such as `at_three_times_capacity_the_excess_waits_…`, are unchanged. They submit without `admit`, so no overload is detected, and they test the queue alone. `shedding.rs` goes through `admit`, as a real gateway does.

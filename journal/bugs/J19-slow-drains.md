@@ -68,3 +68,5 @@ For lost packets, see `random_losses_cost_no_round_trip_and_a_third_more_bytes` 
 **What is left.** After an outage, a backlog may drain at only 63% of capacity, where the scenarios ask for 90%. That figure is from one busy machine.
 
 **What a user can do.** Keep the load under 60% of capacity.
+
+Since siblings [pass only copies](../decisions/overload.md#real-processes), one run each of `freeze` and `partition` drained at 123% and 99%, on a machine too slow for their other limits. The short backlog is as it was.

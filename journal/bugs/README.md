@@ -757,7 +757,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1702](Z1702-a-peer-that-cannot-vote-hides-a-holder.md) | 3 | A peer that is heard and cannot vote keeps stranded holders from getting a relay | Fixed |
 | [Z1703](Z1703-an-old-gateway-unmarks-a-cursor.md) | 3 | After a gap, one event from an older gateway makes a feed skip an archive | Fixed |
 | [Z1704](Z1704-a-stale-mark-keeps-a-dead-home.md) | 2 | A gateway that has a quorum leaves a payment at a dead home for 28 s | Fixed |
-| [Z1705](Z1705-each-dead-home-costs-a-round.md) | 3 | Each partly cut sibling takes a round to find out, so a payment needs over 30 s | Partly fixed |
+| [Z1705](Z1705-each-dead-home-costs-a-round.md) | 3 | Each partly cut sibling takes a round to find out, so a payment needs over 30 s | Fixed |
 | [Z1706](Z1706-another-reason-pins-an-unfunded-transfer.md) | 3 | A quick refusal for another reason pins an unfunded transfer to its slot | Fixed |
 | [Z1715](Z1715-lantern-trust-adopts-the-tenure-of-a.md) | 1 | `lantern trust` adopts the tenure of a standby that still runs, and two receipts for one slot verify, with no liar | Fixed |
 | [Z1716](Z1716-after-a-trusted-start-on-a-fast.md) | 1 | After a trusted start on a fast clock, a later twin is adopted, and both sign rivals | Fixed |
@@ -887,6 +887,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3109](Z3109-proxy-variables.md) | 3 | Proxy variables are obeyed where they harm, and ignored where they are needed | Partly fixed |
 | [Z3114](Z3114-two-more-urls.md) | 3 | Two more URLs work only in `psql` | Partly fixed |
 | [Z3501](Z3501-the-feed-collapses.md) | 1 | The payment feed collapsed under load, and stayed so | Fixed |
+| [Z3502](Z3502-a-slow-sibling.md) | 2 | A slow gateway held up its share of every sibling's senders | Fixed |
+| [Z3504](Z3504-overload-makes-every-receipt-late.md) | 2 | In overload every receipt was late, and copies crowded them out | Partly fixed |
 | [Z3102](Z3102-searches-stop-sales.md) | 2 | One person's searches stop a shop's sales | Fixed |
 | [Z3113](Z3113-the-merchants-log-never-shrinks.md) | 3 | The merchant's SQLite log never shrinks | Fixed |
 | [Z3107](Z3107-few-connections.md) | 3 | With few connections allowed, requests hang for 15 s and fail | Partly fixed |
@@ -897,9 +899,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3404](Z3404-two-devices-take-one-receipt.md) | 2 | Two devices are both told "Paid", for one transfer | Fixed |
 | [Z3203](Z3203-each-post-repeats-its-preflight.md) | 3 | Each of a browser's posts repeats its CORS preflight | Fixed |
 | [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Open |
-| [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502 and Z3504 | Open |
+| [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207 and Z3307 | Open |
 | [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Open |
-| [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207, Z3307, Z3502, Z3504, Z3601 and Z3603 | Open |
 | [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Fixed |
 | [Z4021](Z4021-a-paid-row-is-paid-again.md) | 2 | A payout reads a row whose status is "Paid 2027-01-03", or that has `is_cents` 1 | Fixed |
 | [Z4022](Z4022-a-name-is-taken-for-a-unit.md) | 3 | A payout's file is refused for a person's name, or a weekday in its title | Fixed |

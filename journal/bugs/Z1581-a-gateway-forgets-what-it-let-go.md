@@ -26,7 +26,7 @@ The wait cannot be endless, since a lookup does not show whether the lock is on 
 
 ## What it cost
 
-On a busy network, a gateway's payments take two more round trips in its first 10 s, and up to 200 ms more beside a dark validator. One that was in flight at its restart waits for validators to finish it.
+On a busy network, a gateway's payments take [one more round trip](../decisions/overload.md#a-new-gateway) in its first 10 s, and 100 ms more beside a silent validator. One that was in flight at its restart waits for validators to finish it.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Z1705: Each partly cut sibling takes a round to find out, so a payment needs over 30 s
 
-> 2027-01-09, `d4ce3c25`. Rank 3. **Partly fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 3. **Fixed.**
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A validator counts as withholding once it has had two batches 5 s apart. At a qu
 
 A batch that has lacked a quorum for 5 s marks those who owe it a vote. A gateway that is thereby cut off also passes on the senders that wait for votes.
 
-**What is left.** Each home that lacks the same link takes its own 5 s and more to find that out. An idle gateway cannot know who would vote, and a sibling's status has no room for its links.
+An idle gateway cannot know who would vote. So siblings also say which validators they lack, and a gateway that is cut off prefers one that has a quorum without those who withhold votes from it. If there is none it tries the rest, since a liar may vote for them.
 
 ## What it cost
 
@@ -22,4 +22,4 @@ A passed sender's first batch may still be out, so validators can vote on it twi
 
 ## Tests
 
-`a_gateway_that_needs_a_vote_which_never_comes_soon_pays_through_its_sibling` in `gateway-rules/tests/gateway/cut_off.rs`. `an_idle_sibling_that_lacks_the_same_link_is_no_home` is expected to fail.
+`a_gateway_that_needs_a_vote_which_never_comes_soon_pays_through_its_sibling` in `gateway-rules/tests/gateway/cut_off.rs`. `an_idle_sibling_that_lacks_the_same_link_is_no_home` fails without that preference.
