@@ -1,8 +1,8 @@
 # Z200: Power cuts in quick succession leave no time to pay
 
-> 2027-01-02, `f595b9b`. **Fixed in version 2.**
+> 2027-01-02, `f595b9b`. **Partly fixed.**
 
-**Since [lineups](../decisions/lineups.md), on 2027-01-10.** A reboot of all takes a few round trips, and no wait for clocks. `with_no_anchors_power_cuts_in_quick_succession_leave_time_to_pay` passes. That is the simulator, and not the scenario. A network has this bug until it opens version 2.
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** A reboot of all takes a few round trips, and no wait for clocks. `with_no_anchors_power_cuts_in_quick_succession_leave_time_to_pay` passes. That is the simulator. **The scenario [has not passed](../decisions/the-switch.md#runs) on real processes.** Its liar never reboots, and those that doubt need its report: it delayed that by its graces, which is mended, and it can still withhold it, which is [U36](U36-a-mass-reboot-beside-a-dark-validator.md).
 
 The rest of this page is from before lineups.
 

@@ -21,3 +21,20 @@
 - **An anchored founder doubted after a reboot.** Keepers gave a founder its life only on the witness's word, so three of four that were founded with anchors, and rebooted, waited for the fourth. Taking the row's word as well would let a store that dropped its anchor, and a clone that kept it, share life 0.
   So a founder with an anchor gets life 0 from that row alone. The simulator had missed it, since its founders always have the word.
 - **`home` made old tests weaker.** Each rolled a disk back by copying files, which every store now notices. They keep `home` now, as a snapshot would.
+- **One voter made a reboot of all wait for its graces.** Count b needs every peer, and a voter reports only once its floors have risen. In `power-cuts.toml` the liar never reboots, so admission took 23 s, and cuts come every 11.
+  A voter now skips the grace, for one hop, once more than `f` seats have a claim waiting there, since no quorum is then left to void. Liars alone cannot bring that about, and names do not count.
+  A first try with no memory failed its trap: the last claims came just after the others had been raised. Asking peers whether they vote lost too, since a voter does that only every 5 s.
+
+## Runs
+
+All were on four cores of a shared machine, with a debug build. Its load was 60 to 290 on 32 cores, and compilers ran on those four too. So they show safety, and little about time. The outside check excused only `P8/undecided`.
+
+| Run | Result |
+|---|---|
+| The check, `-upgrade-from` 0.2.0, seed 1: anchors, a shop and indexers, a roster to version 2, a twin, a wipe, a change of anchor | **Failed once,** on `D2/indexer-denies`. A wiped indexer still said "not yet" after 65 s, where 60 are allowed. It was whole some 15 s later. All else held over 140,329 transfers, the slowest payment took 5.6 s, and each honest seat left life 0. It was not run again |
+| The check, the three twins, seed 2 | Held, over 30,701 transfers |
+| The check, CI's two plays | Held |
+| `power-cuts.toml`, no anchors, before the grace was skipped | **Failed** P5. Nobody was paid from second 4 to 42, or from 65 to the end. The other promises held |
+| `upgrade-one-machine.toml`, with 0.2.0's lab. It asks for ten cores | **Failed** P5: the cores were full, and 2,700 of 7,500 a second settled. The other promises held. It opens no roster |
+
+Not run: the check's whole timetables, with and without `-anchor`.

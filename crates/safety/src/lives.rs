@@ -46,6 +46,7 @@ mod switch;
 mod tests;
 
 pub use admission::{Lodging, NotAdopted, ReportQuestion};
+pub use leaving::is_name;
 pub use own::{KeptLife, LifeState, Sign, Word};
 
 use crate::{Record, Safety, WallTime};

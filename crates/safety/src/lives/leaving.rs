@@ -18,6 +18,11 @@ use super::own::FIRST_LIFE;
 use crate::{Instant, Safety};
 use lantern_protocol::{Life, wire::Phase};
 
+/// Whether `life` is only a name, which its process takes while it goes on voting.
+pub fn is_name(life: Life) -> bool {
+    life.generation() == 0 && life.number() < FIRST_LIFE
+}
+
 impl Safety {
     /// Whether it has yet to take on what another process may have signed in life 0. It votes meanwhile.
     pub fn is_leaving_life_0(&self) -> bool {

@@ -308,6 +308,19 @@ fn a_reboot_of_all_needs_no_operator_and_no_grace() {
     bob_pays(&mut cluster, HONEST);
 }
 
+/// Bug Z200. Those that doubt need every peer's report, and a voter gives that only once its floors have risen.
+#[test]
+fn a_reboot_of_too_many_waits_for_no_grace_at_those_that_still_vote() {
+    for rebooted in [3, 6] {
+        let mut cluster = Cluster::new(Founding::new(7, &[100, 100, 0, 0], Parameters::default()));
+        cluster.run(2_000);
+        (0..rebooted).for_each(|id| reboot(&mut cluster, id));
+        let all_vote = |it: &Cluster| (0..7).all(|id| it.is_voting(id));
+        assert!(cluster.run_until(5_000, all_vote), "{rebooted} rebooted");
+        assert_eq!(cluster.violations(), [""; 0]);
+    }
+}
+
 /// Validator 0's disk is old, and validator 1 alone has the lock.
 #[test]
 fn a_reboot_of_all_waits_for_every_peer_and_passes_on_its_locks() {

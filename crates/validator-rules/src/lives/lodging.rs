@@ -12,7 +12,7 @@ use lantern_protocol::{
     Life, Lineup, Signed, Slot, ValidatorId,
     wire::{Claims, Reply, RequestError, Survey},
 };
-use lantern_safety::Instant;
+use lantern_safety::{Instant, is_name};
 use std::collections::BTreeMap;
 
 #[derive(Debug)]
@@ -31,6 +31,8 @@ enum Service {
 #[derive(Debug, Default)]
 pub(crate) struct Lodgings {
     graces: BTreeMap<ValidatorId, Grace>,
+    /// Until then no claim gets a grace. It allows for the claims of one reboot not all coming at once.
+    hurries_until: Instant,
     /// When each peer may next ask for each, on its own link and through a relay. Any relay can repeat a relayed message, and
     /// could otherwise use up all of that peer's chances.
     may_ask_at: BTreeMap<(ValidatorId, Service, bool), Instant>,
@@ -102,6 +104,18 @@ impl Lodgings {
     /// a floor that would void it waits. A cut is soon begun on or given up.
     pub fn tick(&mut self, replica: &mut Replica, awaited_cut: Option<&Lineup>) {
         let now = replica.now().steady;
+        // A seat that claims a life has stopped voting. With too few left for a quorum, there is no batch to void, and those
+        // that have rebooted together may be waiting for our report.
+        let stopped = self
+            .graces
+            .values()
+            .filter(|it| !is_name(it.claim.statement));
+        if stopped.count() > replica.network().size() - replica.network().quorum() {
+            self.hurries_until = now + Waits::of(replica).hop;
+        }
+        if now < self.hurries_until {
+            self.graces.values_mut().for_each(|grace| grace.ends = now);
+        }
         let is_due = |seat: &ValidatorId, grace: &mut Grace| {
             let voids_cut = awaited_cut.is_some_and(|it| it.life(*seat) < grace.claim.statement);
             now >= grace.ends && !voids_cut
