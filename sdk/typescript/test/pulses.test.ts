@@ -73,11 +73,11 @@ test("no early copy joins a backlog, and none stays in an outage", async (t) => 
 
 test("while every gateway is busy a copy is put off, but not for ever", async (t) => {
   assert.equal(await requests(t, () => ["busy", 10], 19_000), "ask 0");
-  assert.equal(await requests(t, () => ["busy", 10], 21_000), "ask 0, ask 1");
+  assert.equal(await requests(t, () => ["busy", 10], 21_000), "ask 0, ask 1 at 20.0 s");
   assert.equal(await requests(t, (_, now) => [now > 100 ? "busy" : "ready", 10], 6000), "ask 0");
   assert.equal(
-    await requests(t, (place, now) => [place > 0 && now > 1000 ? "ready" : "busy", 10], 6000),
-    "ask 0, ask 1",
+    await requests(t, (place, now) => [place > 0 && now > 3000 ? "ready" : "busy", 10], 6000),
+    "ask 0, ask 1 at 5.0 s",
   );
 });
 
