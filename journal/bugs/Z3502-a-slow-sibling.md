@@ -1,6 +1,6 @@
 # Z3502: A slow gateway held up its share of every sibling's senders
 
-> 2027-01-10, `806db036`. Rank 2. **Fixed.** It has not been run again at full size.
+> 2027-01-10, `806db036`. Rank 2. **Fixed.** Only virtual time shows that. On a swamped machine the slow gateway's own wallets [did worse](../decisions/overload.md#real-processes), before a last change.
 
 **How it showed.** [At full size](../runs/full-size-0.2.0.md), some payments waited over 30 s in a backlog.
 

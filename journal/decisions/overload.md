@@ -29,7 +29,7 @@ Only a queue that grows is an overload, and only what came since may be dropped.
 
 ## Real processes
 
-Three alternating runs each, of `ef9f22c7` and of all these changes but the last, on a 32-core sandbox with no IFMA and no LTO. It was not steady: a validator's cost for one case varied by a third.
+Three alternating runs each, of `ef9f22c7` and of these changes, but for two that say otherwise below, on a 32-core sandbox with no IFMA and no LTO. It was not steady: a validator's cost for one case varied by a third.
 
     A: bench --validators 7 --faulty 2:dark --gateways 4 --cores 2 --wallets 1000000 --rate 32000 --patience 60 --seconds 15
     B: bench --validators 4 --faulty 1:dark --gateways 4 --wallets 2000000 --rate 90000 --patience 60 --seconds 15    # all gateways on one core
@@ -67,8 +67,8 @@ We take the extra batching to be transfers whose money was turned away. They now
 | `partition` | 1.34; 1.17 | 0.92; 0.99 | 1.30; 1.11 | 47.1; 27.4 |
 | `split` | About 4 | | 1.46; 1.58 | Only 35% and 33% were confirmed |
 
-**A starved gateway's own wallets did worse.** We scaled D down to 6,000 and then 2,400 a second, on four cores of a machine whose load average was 170 to 300, so that every process was starved. p99 was 11.7, 6.9, 5.8 and 5.0 s before, and **14.4, 18.4, 8.5 and 10.2** after.
-We think that validators always had a queue there, so siblings called themselves busy: wallets put off their copies, and those were then passed back. D has not been run on a machine that carries it.
+**A starved gateway's own wallets did worse.** We scaled D down to 6,000 and then 2,400 a second, on four cores of a machine whose load average was 170 to 300, so that every process was starved. p99 was 11.7, 6.9, 5.8, 5.0 and 7.5 s before, and **14.4, 18.4, 8.5, 10.2 and 10.2** after.
+We think that validators always had a queue there, so siblings called themselves busy: wallets put off their copies, and those were then passed back for 5 to 10 s. So a pulse now shows only the gateway's own backlog, and one with none takes a copy back after 1 to 2 s. **That is tested only in virtual time,** and came after every run on this page. D has not been run on a machine that carries it.
 
 **Each change by itself** is shown only in virtual time, by the table above and by the tests that fail without it. The real runs have them all together.
 

@@ -340,9 +340,9 @@ impl Gateway {
         self.context.siblings.is_backlog(self.context.now)
     }
 
-    /// Whether there is a backlog, and a transfer that came here would meet it. A sibling's may be its own slowness.
+    /// Whether it has a backlog itself. A sibling's may be its own slowness.
     pub fn is_busy(&self) -> bool {
-        self.context.siblings.is_busy()
+        self.context.siblings.is_busy(self.context.now)
     }
 
     /// Whether no quorum answers, or can vote. It keeps its queue all the same, since no other gateway may be better off.

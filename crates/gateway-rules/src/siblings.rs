@@ -193,6 +193,8 @@ pub struct Siblings {
     next_status: Instant,
     /// When a backlog was last seen, here or at a sibling.
     backlog_at: Option<Instant>,
+    /// When we last had one ourselves.
+    own_backlog_at: Option<Instant>,
     /// When a transfer that we sent would last have waited, here or at the validators.
     congested_at: Option<Instant>,
     holdings: Holdings,
@@ -200,7 +202,7 @@ pub struct Siblings {
     counted_until: Instant,
     homes: Homes,
     is_passing: bool,
-    is_busy: bool,
+    is_congested: bool,
     /// Whether we were cut off when we last passed senders.
     was_cut_off: bool,
     /// As in [`Self::is_stalled`].
@@ -217,12 +219,13 @@ impl Siblings {
             },
             next_status: Instant::ZERO,
             backlog_at: None,
+            own_backlog_at: None,
             congested_at: None,
             holdings: Holdings::new(hasher),
             counted_until: Instant::ZERO,
             homes: vec![(None, salt)],
             is_passing: false,
-            is_busy: false,
+            is_congested: false,
             was_cut_off: false,
             stalled: Vec::new(),
         }
@@ -255,9 +258,9 @@ impl Siblings {
         self.is_passing
     }
 
-    /// Whether there is a backlog, and not only at a sibling.
-    pub fn is_busy(&self) -> bool {
-        self.is_busy
+    /// Whether we have a backlog ourselves, or have just had one.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        (self.own_backlog_at).is_some_and(|at| now < at + tuning::BACKLOG_LINGERS)
     }
 
     /// Whether we tell siblings what we hold.
@@ -291,7 +294,7 @@ impl Siblings {
 
     /// The sibling to pass a transfer for `slot` to, if any.
     pub fn home(&self, slot: &Slot) -> Option<SiblingId> {
-        if !self.is_passing || !(self.is_busy || self.own.is_cut_off) {
+        if !self.is_passing || !(self.is_congested || self.own.is_cut_off) {
             return None;
         }
         if let Some(holder) = self.holder(slot) {
@@ -423,7 +426,7 @@ impl Siblings {
     /// Takes this gateway's own state, and works out the homes. Returns whether any route may have changed.
     pub fn update(&mut self, now: Instant, has_backlog: bool, peers: &Peers) -> bool {
         if has_backlog {
-            self.backlog_at = Some(now);
+            (self.backlog_at, self.own_backlog_at) = (Some(now), Some(now));
         }
         let is_backlog = self.is_backlog(now);
         let have_room = || {
@@ -433,7 +436,7 @@ impl Siblings {
         if has_backlog || (is_backlog && !have_room()) {
             self.congested_at = Some(now);
         }
-        self.is_busy =
+        self.is_congested =
             is_backlog && (self.congested_at).is_some_and(|at| now < at + tuning::BACKLOG_LINGERS);
         if self.all.is_empty() {
             return false;

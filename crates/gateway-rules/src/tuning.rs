@@ -116,8 +116,8 @@ pub mod pool {
     /// The most transfers of one sender. A wallet sends one longest run at a time, and replays may wait beside that.
     pub const MAX_FOR_A_SENDER: usize = 4 * MAX_RUN;
 
-    /// A sender is taken back once it has waited this much longer at its home than it would have here. That is when
-    /// wallets try a second gateway.
+    /// A sender is taken back once it has waited this much longer at its home than it would have here, if we have a
+    /// backlog too. That is when wallets try a second gateway.
     pub const RECLAIM_AFTER: Duration = Duration(5_000);
 
     /// The most that are taken back at once, those of the lightest clients first. More would hold up a batch.

@@ -75,6 +75,11 @@ impl Pool {
                 tuning::SWEEP_INTERVAL
             };
 
+        // With no backlog of our own, a second vote costs less than a wait at a home that may be slow.
+        let patience = match context.siblings.is_busy(now) {
+            true => tuning::RECLAIM_AFTER,
+            false => tuning::SWEEP_INTERVAL,
+        };
         let is_overdue = |sender: &Sender| {
             let State::Away { home, .. } = sender.state else {
                 return false;
@@ -86,7 +91,7 @@ impl Pool {
                 .queue
                 .served_up_to(sender.owner.client)
                 .unwrap_or(now);
-            since + tuning::RECLAIM_AFTER <= served
+            since + patience <= served
         };
         let overdue = (self.senders.values())
             .filter(|sender| is_overdue(sender))

@@ -606,19 +606,37 @@ fn copies_are_taken_back_from_a_home_that_is_heard_and_confirms_nothing() {
     let status = encode(&(0u8, salt, has_backlog, has_quorum, is_cut_off));
 
     world.submit(0, 1, pay(&world, 0..12_000, 1));
-    let mut paid = Vec::new();
+    let mut was_passed = false;
     for _ in 0..160 {
         world.input(0, Input::Sibling(sibling, decode(&status).unwrap()));
         for effect in std::mem::take(&mut world.effects) {
-            if let Effect::Tell { message, .. } = effect
-                && matches!(message, SiblingMessage::Holds(_))
-            {
+            let Effect::Tell { message, .. } = effect else {
+                continue;
+            };
+            was_passed |= matches!(message, SiblingMessage::Pass(_));
+            if let SiblingMessage::Holds(_) = message {
                 world.input(0, Input::Sibling(sibling, message));
             }
         }
         world.run(100);
-        paid.push(world.confirmed.len());
     }
-    assert!(paid[50] < 10_000, "some were passed");
-    assert_eq!((paid[159], world.codes()), (12_000, vec![]));
+    assert!(was_passed);
+    assert_eq!((world.confirmed.len(), world.codes()), (12_000, vec![]));
+}
+
+/// Z3502. Validators report a queue, so the copies are first passed to the gateway that they have fled.
+#[test]
+fn copies_that_flee_a_slow_sibling_beside_busy_validators_are_soon_taken_back() {
+    let mut world = siblings();
+    (world.sibling_lag, world.cost_us) = (1_500, 1);
+    world.cast(0..1, Role::Dark);
+    world.standing = (1, 80);
+    let transfers = pay(&world, 0..50_000, 1);
+    world.submit(1, 1, transfers.clone());
+    world.run(2_500);
+    assert!(world.gateways[0].has_backlog() && !world.gateways[0].is_busy());
+
+    world.submit(0, 2, transfers[49_900..].to_vec());
+    world.run(2_300);
+    assert!(world.unanswered.iter().all(|(gateway, ..)| *gateway == 1));
 }
