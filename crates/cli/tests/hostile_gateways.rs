@@ -875,3 +875,54 @@ async fn a_frozen_recipient_is_paid_with_a_warning_that_even_if_frozen_leaves_ou
     eventually("the payer is warned", || warns(&pay));
     assert!(!warns(&format!("{pay} --even-if-frozen")));
 }
+
+/// Bug Z1028.
+#[test]
+fn one_indexers_false_zero_is_not_taken_for_the_opening_balance() {
+    let net = Net::start("--indexer");
+    let (peers, id) = (&net.folder.peers, net.network().id());
+    let zero = json!({ "balance": "0", "manifest": [], "chunk": "" }).to_string();
+    let liar = hostile(&net, "/opening", move |socket| reply(socket, &zero));
+    net.run(&format!(
+        "join {} --id {id} --network joined",
+        peers.gateways[0]
+    ))
+    .ok();
+    let history = format!("history --network joined --collect 1 --indexer {liar}");
+    assert!(net.run(&history).lines[0]["opening"].is_null());
+    eventually("the honest indexer is heard", || {
+        let both = net.run(&format!("{history} --indexer {}", peers.indexers[0]));
+        both.lines[0]["opening"] == "100000"
+    });
+}
+
+/// Bug F16.
+#[tokio::test]
+async fn a_history_is_not_complete_with_a_row_that_has_no_receipt() {
+    let net = Net::start("--indexer");
+    let [bob, shop] = ["bob", "shop"].map(|name| net.address(name));
+    let wallet = Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
+    let lost = Payment {
+        recipient: shop,
+        amount: 500,
+        ..Payment::default()
+    };
+    wallet.sign(&[lost]).await.unwrap();
+    net.client()
+        .pay(&net.sign("alice", 0, bob, 500))
+        .await
+        .unwrap();
+    // As a `finish` leaves it, if nobody shows the receipt just then.
+    let outbox = wallet
+        .folder()
+        .join(format!("outbox-{}.sqlite", net.network().id()));
+    let outbox = rusqlite::Connection::open(outbox).unwrap();
+    outbox
+        .execute("UPDATE sent SET fate = 'settled'", [])
+        .unwrap();
+
+    eventually("it is complete", || net.run("history").code == Some(0));
+    let rows = net.run("history --collect 0").lines;
+    assert_eq!(rows[0]["fate"], "beaten");
+    assert_eq!(rows[1]["transfer"]["recipient"], bob.to_string());
+}

@@ -46,16 +46,15 @@ pub fn settle(scene: &Scene, transfer: Transfer) {
 
 #[tokio::test]
 async fn the_losing_device_finishes_the_first_transfer_and_says_that_its_own_was_not_paid() {
-    for scene in [Scene::new(), Scene::new()] {
-        let theirs = scene.elsewhere(0, 30);
-        scene.fake.ledger().locks = vec![theirs];
-        scene.fake.ledger().contests = Contests::FirstWins;
-        let (wallet, outcome) = collide(&scene, payment(20, "a")).await;
-        assert!(matches!(outcome, Err(Error::Beaten(won)) if *won.transfer() == theirs.transfer));
+    let scene = Scene::new();
+    let theirs = scene.elsewhere(0, 30);
+    scene.fake.ledger().locks = vec![theirs];
+    scene.fake.ledger().contests = Contests::FirstWins;
+    let (wallet, outcome) = collide(&scene, payment(20, "a")).await;
+    assert!(matches!(outcome, Err(Error::Beaten(won)) if *won.transfer() == theirs.transfer));
 
-        let receipt = wallet.pay(payment(20, "b")).await.unwrap();
-        assert_eq!(receipt.transfer().sequence, 1);
-    }
+    let receipt = wallet.pay(payment(20, "b")).await.unwrap();
+    assert_eq!(receipt.transfer().sequence, 1);
 }
 
 #[tokio::test]
