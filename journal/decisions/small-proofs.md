@@ -81,6 +81,8 @@ Not run: `solo`, the scenarios of faults at size, a mixed network with 0.2.0, a 
 | Payments | Go on until the disks fill |
 | Reads | Wait while a backlog drains. By arithmetic, 4,000 reserves could block them throughout |
 
+[A tester](../runs/besieging-checkpoints.md) then passed the shunning with free first certificates, which is fixed, and framed honest seats, which is not.
+
 These are argued, and not tested:
 
 - A liar that only carries others' stock is not counted. Its only sign is the receipts that were fetched from it.

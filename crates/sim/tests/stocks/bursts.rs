@@ -9,7 +9,7 @@ use std::ops::Range;
 const SLOWDOWN: u64 = 20;
 
 impl Scene {
-    fn starved(mut self) -> Self {
+    pub(super) fn starved(mut self) -> Self {
         for &id in &self.honest {
             self.cluster.starve(id, SLOWDOWN);
         }
@@ -81,7 +81,7 @@ impl Scene {
     }
 
     /// The same for a stock: `f` honest validators hold rivals, and `victim` is the first.
-    fn put_by(&mut self, senders: Range<usize>, victim: ValidatorId) -> Vec<Entry> {
+    pub(super) fn put_by(&mut self, senders: Range<usize>, victim: ValidatorId) -> Vec<Entry> {
         let mut hold_rivals = self.honest.clone();
         hold_rivals.sort_by_key(|id| *id != victim);
         hold_rivals.truncate(self.liars.len());
@@ -99,7 +99,7 @@ impl Scene {
     }
 
     /// What each honest validator has counted against each seat.
-    fn withheld(&self) -> Vec<Vec<u64>> {
+    pub(super) fn withheld(&self) -> Vec<Vec<u64>> {
         let counts = |&id| self.cluster.validator(id).conduct().peers.into_iter();
         let counts = self.honest.iter().map(counts);
         counts
@@ -122,7 +122,7 @@ impl Scene {
         }
     }
 
-    fn deliver(&mut self, victim: ValidatorId, receipts: Vec<Entry>) {
+    pub(super) fn deliver(&mut self, victim: ValidatorId, receipts: Vec<Entry>) {
         let stranger = self.cluster.add_client();
         for receipt in receipts {
             (self.cluster).tell(stranger, [victim], Request::Deliver(receipt));

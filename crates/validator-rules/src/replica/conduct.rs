@@ -4,7 +4,8 @@
 //! collector, it would have a quorum. So a collector remembers who did not cover each transfer that it failed to finish. If a
 //! certificate for that transfer comes later, it counts each of them that signed it.
 //!
-//! That is no proof. An honest peer is counted too if it was away or behind, just when so many others were that the try failed.
+//! That is no proof. An honest peer is counted too if it was away or behind, just when so many others were that the try failed. A liar
+//! can bring that about: see `journal/bugs/Z4352-a-liar-frames-an-honest-seat.md`.
 
 use super::Replica;
 use crate::{Source, tuning::conduct::MAX_UNFINISHED};

@@ -167,7 +167,11 @@ impl Replica {
     /// Takes in a verified entry from a peer's log. Returns how many missing receipts it brought.
     pub fn learn_late(&mut self, entry: Entry, peer: ValidatorId) -> u64 {
         let found = self.indexes.missing.strike(&self.network, &entry);
-        if !self.learn(entry.clone(), Some(peer)) && found > 0 {
+        let is_news = self.learn(entry.clone(), Some(peer));
+
+        // If it was thinned, only the runs with news are in the log.
+        let is_logged = || is_news && self.feed.record_of(&entry.id(&self.network)).is_some();
+        if found > 0 && !is_logged() {
             let index = self.safety.wal().end();
             self.indexes.recall(&self.network, index, &entry);
             self.feed.push_late(index, entry.id(&self.network));

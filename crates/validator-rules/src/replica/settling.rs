@@ -44,9 +44,13 @@ impl Replica {
 
         // A batch's first certificate was paid for by its votes. But a liar can make thousands more, that each add a little.
         let open = self.certified_sets.open(&certificate.header);
-        let is_free = matches!(from, Source::Gateway(_))
-            || from == Source::Validator(self.me)
-            || open.is_none_or(|open| open.count() == u32::from(transfers));
+        let is_first = open.is_none_or(|open| open.count() == u32::from(transfers));
+        let is_free = match from {
+            Source::Gateway(_) => true,
+            Source::Validator(peer) => is_first || peer == self.me,
+            // A liar that is shunned can come back as a stranger, with a stock of small batches.
+            Source::Stranger(_) => is_first && self.defences.shunned.is_empty(),
+        };
         let entry = Entry::Batch(seen.batch.clone(), certificate);
         let is_news = match is_free {
             true => Some(self.learn(entry, None)),
