@@ -909,6 +909,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4301](Z4301-a-word-undoes-a-cut.md) | 2 | `trust --alone` undoes the recovery of a log that was cut | Fixed |
 | [Z4061](Z4061-denials-of-two-lineups.md) | 2 | A replaced process, or one of 0.2.0 (Z4140), helps to deny a receipt that exists | Fixed |
 | [Z4100](Z4100-a-break-outlasts-a-rivals-claim.md) | 2 | After a break with its anchor, a lost store never caught up | Fixed |
+| [Z4101](Z4101-a-start-gives-way-to-a-dead-standby.md) | 3 | A start gave way to a standby that had long ended | Fixed |
 | [Z3603](Z3603-parcels-outrun-the-uplink.md) | 2 | One liar can have parcels outrun the uplink to a vault | Fixed |
 | [Z4180](Z4180-a-damaged-chunk-hides-a-fork.md) | 2 | One damaged chunk switched off the check for a fork | Fixed |
 | [Z3601](Z3601-a-stranger-spoils-checkpoints.md) | 2 | A stranger spoils checkpoints, with no liar | Fixed |
@@ -918,10 +919,10 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4240](Z4240-what-the-thawing-mocks-showed.md) | 2 | TypeScript sent a timed-out payment without asking its shop, and waited out a final refusal (Z4241) | Fixed |
 | [Z4242](Z4242-twins-of-misread-input.md) | 2 | The command took `1.000` for one, and the SDKs made a folder named `~` (Z4243) | Fixed |
 | [Z3103](Z3103-a-dead-connection.md) | 2 | After a change of network, a payment waits on a dead connection | Fixed |
-| [Z4300](Z4300-a-word-leaves-the-last-life-open.md) | 1 | After a true `trust`, a whole copy of the last life can still vote | Open |
-| [Z4302](Z4302-a-witness-follows-a-lost-store.md) | 1 | A witness that has followed a lost store vouches for another old disk | Open |
-| [Z4303](Z4303-a-copy-of-a-store-that-has-jumped.md) | 2 | A copy that was made during a recovery only steps | Open |
-| [Z4304](Z4304-a-row-that-is-taken-again.md) | 2 | A row that was left and taken again no longer proves a disk old | Open |
+| [Z4300](Z4300-a-word-leaves-the-last-life-open.md) | 1 | After a true `trust`, a whole copy of the last life can still vote | Partly fixed |
+| [Z4302](Z4302-a-witness-follows-a-lost-store.md) | 1 | A witness that has followed a lost store vouches for another old disk | Fixed |
+| [Z4303](Z4303-a-copy-of-a-store-that-has-jumped.md) | 2 | A copy that was made during a recovery only steps | Fixed |
+| [Z4304](Z4304-a-row-that-is-taken-again.md) | 2 | A row that was left and taken again no longer proves a disk old | Fixed |
 | [Z4305](Z4305-twins-of-two-seats-outlast-life-0.md) | 2 | Twins from before the switch can outlast every seat's leaving life 0 | Open |
 | [Z4306](Z4306-the-switch-drops-a-word.md) | 3 | A store that slept through the switch forgets its operator's word | Open |
 | [Z4307](Z4307-a-founders-row-has-no-address.md) | 3 | A founder takes life 0 from its row at any address | Open |

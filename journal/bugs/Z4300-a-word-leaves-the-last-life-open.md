@@ -1,6 +1,6 @@
 # Z4300: After a true `trust`, a whole copy of the last life can still vote
 
-> 2027-01-10, `66bc7c88`. Rank 1. **Open.**
+> 2027-01-10, `66bc7c88`. Rank 1. **Partly fixed.**
 
 ## How it showed
 
@@ -15,9 +15,11 @@ Count c lodges the claim with only `n − f − 1` peers. So the last life, the 
 
 And a process stops lodging once it votes. So a peer that was dark never raises that floor.
 
-## What would mend it
+## The fix
 
-Go on lodging until `r` peers hold the floor. That ends the second trace. The first looks just like an honest restart to A, B and L, so only the word can exclude it: it must say that no earlier copy of the store will start.
+A voter now raises its floor to each claim that a peer has shown it, after the usual grace. That ends the second trace, once the dark peer has been back for about 10 s.
+
+The first looks just like an honest restart to A, B and L, so only the word can exclude it. Both words now say that no earlier copy of the store will start. **So the word in that trace is now false, and the trace still runs.** Its tests are still expected to fail.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Z4302: A witness that has followed a lost store vouches for another old disk
 
-> 2027-01-10, `66bc7c88`. Rank 1. **Open.**
+> 2027-01-10, `66bc7c88`. Rank 1. **Fixed.**
 
 ## How it showed
 
@@ -18,9 +18,9 @@ The two logs must be of one length. A stranger can see to that, by delivering re
 The witness holds only a position: an incarnation and an index. It goes on to follow a lost store, and so forgets how far the true log had got.
 Under fences a recovery began a new incarnation at once. Under lineups a lost store keeps the old one until it claims, so its positions are also those of other old disks.
 
-## What would mend it
+## The fix
 
-Let the witness move on only once the store votes again.
+Under lineups the witness keeps how far the true log had got, and vouches for nothing, until the store votes again. A first cure only stopped it moving on, and so left a span that took in a standby's old disks. The reader spent twice with that too (`a_lost_stores_witness_vouches_for_no_later_life`). The planted bug is `a-witness-follows-a-lost-store`.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Z4303: A copy that was made during a recovery only steps
 
-> 2027-01-10, `66bc7c88`. Rank 2. **Open.**
+> 2027-01-10, `66bc7c88`. Rank 2. **Fixed.**
 
 ## How it showed
 
@@ -11,9 +11,9 @@ The original gets a true `trust`, and its claim hides the standby's lower one. S
 
 `break_descent` does nothing to a store that has jumped already. So the copy steps from the claim in its log, though the original has since been admitted in that life, and steps from there too.
 
-## What would mend it
+## The fix
 
-A copy always jumps. But a store that began empty has no `home` until it votes, so its copies do not show as such. A start that is lost could always jump too.
+Every start that is a copy, or is lost, jumps. So each such start that gets as far as a claim uses one of the key's 2,700 jumps.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Z4304: A row that was left and taken again no longer proves a disk old
 
-> 2027-01-10, `66bc7c88`. Rank 2. **Open.**
+> 2027-01-10, `66bc7c88`. Rank 2. **Fixed.**
 
 ## How it showed
 
@@ -11,7 +11,7 @@ Each row is ahead of its log, so both should be lost. But they only doubt, and c
 
 The log still holds the row's head, so the return makes no new claim of the row. The row is then both the keeper and among `left_rows`, and `judge` takes any unknown head under a left row as a mere doubt.
 
-## What would mend it
+## The fix
 
 An admission takes its keeper out of `left_rows`.
 

@@ -36,6 +36,7 @@ The first five bear on safety. [A second reader](../runs/reading-the-lineups-cod
 | A peer signs a ballot "if it would still sign" it | It signs again the last that it logged for that step, in this life and this process | Floors only rise, so that gives no more than signing under every lineup at once |
 | Claims are pushed to every peer and gateway | A maker names its lineup to each validator every second, and is told the claims above it | It needs no state for a link, and no message must arrive. It takes a second of the grace, and 804 bytes a second on each link among 100 |
 | Any process waits 30 s for another's claim | Only for one that is made after its start, and then for two graces, doubling | A start already outbids a life that votes. With the wait, 11 of 1,600 runs missed their 30 s. In the eight that we read, a process waited for a dead one's claim, mostly its own from before a second lost disk |
+| A claim that is only shown raises no floor | A voter takes it as if it were lodged | A peer that was dark at count c never got the floor ([Z4300](../bugs/Z4300-a-word-leaves-the-last-life-open.md)) |
 | A superseded process "waits" | It stops voting at once, and loads its store again | A replaced process must give no vote |
 | A report from a future turn counts for all but ballots | A count's closed turn is the `r`-th lowest reported. While that is in the future, a voter goes on asking | It is the same rule, as one number |
 

@@ -1,6 +1,6 @@
 # Keepers, and leaving life 0 with no pause
 
-> 2027-01-10, `3c6e187c`. **Holds.** Both rules have a model and traps. Neither has had a second reader.
+> 2027-01-10, `3c6e187c`. **Holds.** Both rules have a model and traps. [A reader](../runs/attacking-lineups.md) then found holes that the models lack. Z4305, Z4306 and Z4307 are open.
 
 [Lineups](lineups.md) are safe only if a life has one history. Two things broke that: [a change of anchor](../bugs/Z4060-a-life-with-two-histories.md), and the twins that an upgraded network may already have in life 0.
 
@@ -32,7 +32,7 @@ Its store is whole, so the name adds no history. If liars never report, the seat
 | Order two names by the clock | Safety would rest on clocks again |
 | No move until the next restart | A whole restart keeps its life. One that did not would pause, and old copies would stay good for months |
 
-**What is left.** Two twins that both run at the switch, and both pass their surveys, each take a name. Each then had a quorum that knew nothing of the other, so they could have spent twice at that moment under any rule. The model shows it (`Race`). So end twins before opening version 2.
+**What is left.** Two twins that both run at the switch, and both pass their surveys, each take a name. Each then had a quorum that knew nothing of the other, so they could have spent twice at that moment under any rule. The model shows it (`Race`). Twins of `f + 1` seats that never hear of the switch also stay a quorum with the liars ([Z4305](../bugs/Z4305-twins-of-two-seats-outlast-life-0.md)). So end twins before opening version 2.
 
 ## The models
 

@@ -7,6 +7,7 @@
 //! - It is rewritten after each sync, before the validator is told. So no vote rests on a record beyond it.
 //! - It is also rewritten before each write. So a log that goes beyond it was written without it, and it is out of date.
 //! - A start that doubts its disk leaves none until it has joined. Otherwise a crash would end the doubt.
+//!   Under lineups so does a lost one, whose positions are also those of other old disks until it claims a life.
 //!
 //! An anchor speaks where the witness is silent. Where both speak, the harsher verdict wins.
 
@@ -31,7 +32,7 @@ pub enum Testimony {
     Word(u64),
     /// The same, by `lantern trust` at this time of day and this uptime. That also answers whatever doubt an anchor raises.
     Vouched(u64, (Millis, Millis)),
-    /// The same, and no other process has voted with the key, or will run until this one votes. Only version 2 takes it.
+    /// The same, and no other process has voted with the key, and none that has run will run again. Only version 2 takes it.
     Alone(u64),
 }
 
@@ -75,6 +76,9 @@ pub struct Witness {
     written: Position,
     /// Whether a later start could rely on the log, as it is written so far.
     is_reliable: bool,
+    has_lineups: bool,
+    /// Whether all from `synced` to `written` is one life's history, and none of it a lost store's.
+    is_one_history: bool,
 }
 
 impl Witness {
@@ -82,7 +86,17 @@ impl Witness {
     pub(super) fn judge(replay: &mut Replay, testimony: Testimony) -> (Self, Start) {
         let end = replay.position();
         let (mut start, latest) = match testimony {
-            Testimony::Seen { synced, written } if end < synced => (Start::Rollback, written),
+            // No witness follows it, and none could make it any more lost.
+            Testimony::Nothing | Testimony::Seen { .. }
+                if replay.has_lineups()
+                    && replay.is_certainly_lost()
+                    && replay.standing() != Some(Standing::Doubted) =>
+            {
+                (Start::Restart, end)
+            }
+            Testimony::Seen { synced, written } if end < synced => {
+                (Start::Rollback, written.max(synced))
+            }
             // Two copies of a store could each be given the word, and must not share a life.
             Testimony::Vouched(index, _) | Testimony::Alone(index)
                 if end.index == index && replay.has_lineups() =>
@@ -114,16 +128,20 @@ impl Witness {
             Start::Restart | Start::Doubt => {}
         }
 
+        let has_lineups = replay.has_lineups();
+        let is_reliable = start == Start::Restart && !(has_lineups && replay.is_recovering());
         let synced = match (start, testimony) {
-            (Start::Restart, _) => Some(end),
-            // Until the recovery's first record is durable, only this shows that the log is old.
-            (Start::Rollback, Testimony::Seen { synced, .. }) => Some(synced),
+            _ if is_reliable => Some(end),
+            // Only this shows that the log is old, and that any other as short is.
+            (Start::Rollback | Start::Restart, Testimony::Seen { synced, .. }) => Some(synced),
             _ => None,
         };
         let witness = Self {
             synced,
             written: end,
-            is_reliable: start == Start::Restart,
+            is_reliable,
+            has_lineups,
+            is_one_history: is_reliable,
         };
         (witness, start)
     }
@@ -132,8 +150,10 @@ impl Witness {
     pub fn on_append(&mut self, record: &Record) {
         self.written.index += 1;
         if let Record::Recovery(state) = record {
+            let is_lost = self.has_lineups && state.is_recovering();
+            self.is_one_history &= !is_lost && self.written.incarnation == state.incarnation().0;
             self.written.incarnation = state.incarnation().0;
-            self.is_reliable |= !state.is_restarting();
+            self.is_reliable = !is_lost && (self.is_reliable || !state.is_restarting());
         }
     }
 
@@ -142,12 +162,18 @@ impl Witness {
     pub fn on_synced(&mut self, earlier: Self) {
         if earlier.is_reliable {
             self.synced = Some(earlier.written);
+            self.is_one_history =
+                self.is_reliable && self.written.incarnation == earlier.written.incarnation;
         }
     }
 
     /// What the next start must be told.
     pub fn testimony(&self) -> Testimony {
-        let written = self.written;
+        // An empty span still exposes a shorter log, and vouches for none.
+        let written = match self.has_lineups && !self.is_one_history {
+            true => Position::default(),
+            false => self.written,
+        };
         (self.synced).map_or(Testimony::Nothing, |synced| Testimony::Seen {
             synced,
             written,

@@ -84,7 +84,6 @@ async fn an_old_disk_does_not_outlive_a_change_of_anchor_on_a_true_word() {
 
 /// Bug Z4302. Validator 0 never reboots, and is given no word. Its two snapshots are two starts apart.
 #[tokio::test]
-#[should_panic(expected = "a second receipt")]
 async fn a_witness_that_follows_a_lost_store_vouches_for_no_other() {
     let mut cluster = Cluster::new().await;
     cluster.kill(&ALL);

@@ -59,9 +59,9 @@ pub enum Word {
     /// Nothing.
     #[default]
     None,
-    /// This disk has not gone back.
+    /// This disk has not gone back, and no earlier copy of it will ever start.
     Disk,
-    /// Nor has any other process voted with the key, and none will run until this one votes.
+    /// Nor has any other process voted with the key, and none that has run with it will run again.
     Alone,
 }
 
@@ -185,7 +185,11 @@ impl Safety {
     pub fn judge_life(&mut self, is_copy: bool, word: Word) {
         self.lives.own.word = word;
         let is_new = self.lives.own.state.keeper == Keeper::None;
-        if is_copy || self.life_stage() == LifeStage::Lost || (is_new && self.is_upgraded()) {
+        if is_copy || self.life_stage() == LifeStage::Lost {
+            // Even if its log has jumped: the original may have been admitted in that life since, and step from there too.
+            self.must_jump();
+        }
+        if is_new && self.is_upgraded() {
             self.break_descent();
         }
         if self.admitted_life().generation() != self.generation || self.is_retired() {
@@ -270,6 +274,12 @@ impl Safety {
 
     pub(super) fn break_descent(&mut self) {
         if self.lives.own.state.descent == Descent::Direct {
+            self.must_jump();
+        }
+    }
+
+    fn must_jump(&mut self) {
+        if self.lives.own.state.descent != Descent::MustJump {
             self.lives.own.state.descent = Descent::MustJump;
             self.log_life();
         }
@@ -317,11 +327,10 @@ impl Safety {
         let claim = own.claim.take().expect("it has claimed a life");
         own.word = Word::None;
         let mut left_rows = std::mem::take(&mut own.state.left_rows);
-        if let Keeper::Row(row) = own.state.keeper
-            && own.state.keeper != keeper
-        {
+        if let Keeper::Row(row) = own.state.keeper {
             left_rows.push(row);
         }
+        left_rows.retain(|&row| Keeper::Row(row) != keeper);
         own.state = LifeState {
             admitted: Some(claim),
             keeper,

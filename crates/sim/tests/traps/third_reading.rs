@@ -70,7 +70,6 @@ fn an_old_disk_does_not_outlive_a_change_of_anchor_on_a_true_word() {
 /// Bug Z4300. The first machine is suspended until long after its copy votes, so the word is true. Validator 1 is dark at the move,
 /// and then has a minute in touch with everyone.
 #[test]
-#[should_panic(expected = "money was spent twice")]
 fn a_peer_that_was_dark_at_a_move_comes_to_refuse_the_first_machine() {
     let mut cluster = of_four();
     [0, 1].into_iter().for_each(|it| cluster.isolate(it));
@@ -97,7 +96,6 @@ fn a_peer_that_was_dark_at_a_move_comes_to_refuse_the_first_machine() {
 
 /// Bug Z4302. Validator 0 never reboots. It is put back to one snapshot, which the witness exposes, and then to a later one.
 #[test]
-#[should_panic(expected = "money was spent twice")]
 fn a_witness_that_follows_a_lost_store_vouches_for_no_other() {
     let mut cluster = of_four();
     cluster.isolate(2);
@@ -131,7 +129,6 @@ fn a_witness_that_follows_a_lost_store_vouches_for_no_other() {
 
 /// Bug Z4303. As Z4062, but the standby's copy was made while the store waited to be admitted.
 #[test]
-#[should_panic(expected = "money was spent twice")]
 fn a_copy_from_the_middle_of_a_recovery_jumps() {
     for seed in 0..10 {
         let founding = founding_of_four();
@@ -158,7 +155,6 @@ fn a_copy_from_the_middle_of_a_recovery_jumps() {
 
 /// Bug Z4304. Validators 0 and 1 have each dropped an anchor, and gone back to it. Then only their disks go back.
 #[test]
-#[should_panic(expected = "money was spent twice")]
 fn a_row_that_was_left_and_taken_again_still_proves_a_disk_old() {
     let mut cluster = anchored_cluster();
     cluster.run(10_000);
@@ -265,4 +261,42 @@ fn a_founder_takes_life_0_at_one_address_only() {
     cluster.start(clone);
     let is_paid = pays_the_rival(&mut cluster, clone);
     assert!(!is_paid, "money was spent twice");
+}
+
+/// A standby has taken over. The first machine starts again, and hears of that life. It then gets an old snapshot of
+/// the standby's volume.
+#[test]
+fn a_lost_stores_witness_vouches_for_no_later_life() {
+    let mut cluster = of_four();
+    cluster.crash(0);
+    let standby = cluster.add_twin(0);
+    cluster.wipe(standby);
+    ALL[1..].iter().for_each(|&it| cluster.divert(it, standby));
+    joins_unheard(&mut cluster, standby);
+    cluster.run(100);
+    let [old, liars] = [standby, LIAR].map(|it| snapshot(&mut cluster, it));
+    cluster.corrupt(LIAR, None);
+    cluster.start(standby);
+    [1, LIAR]
+        .into_iter()
+        .for_each(|it| cluster.mend(standby, it));
+    joins(&mut cluster, standby);
+    cluster.run(2_000);
+    scatter(&mut cluster);
+    cluster.isolate(standby);
+    assert!(certify(&mut cluster, [(0, standby), (1, 1)], SHOP));
+    cluster.crash(standby);
+
+    cluster.divert(1, 0);
+    cluster.mend(0, 1);
+    cluster.start(0);
+    while cluster.disk(0).end() <= old.end() {
+        cluster.run(1_000);
+        cluster.crash(0);
+        cluster.start(0);
+    }
+    cluster.isolate(0);
+    liar_forgets(&mut cluster, liars);
+    restore(&mut cluster, 0, old);
+    assert!(!pays_the_rival(&mut cluster, 0), "money was spent twice");
 }

@@ -103,7 +103,8 @@ impl Joining {
         let now = replica.now().steady;
         let was_after_break = replica.safety().is_calling_roll();
         let is_starting = self.patience.starts_until.is_none_or(|until| now < until);
-        if replica.take_survey(peer, &lodging, survey, is_starting) == Sign::Successor
+        let is_earlier = is_starting || self.shows_a_life_from_before_the_start(replica, survey);
+        if replica.take_survey(peer, &lodging, survey, is_earlier) == Sign::Successor
             && !self.has_ended
         {
             self.has_ended = true;
@@ -121,6 +122,17 @@ impl Joining {
         if was_after_break && !replica.safety().is_calling_roll() {
             net.request_round(replica);
         }
+    }
+
+    /// A slow peer may be the only one with a position in that life. It is no successor's, though it comes late.
+    fn shows_a_life_from_before_the_start(&self, replica: &Replica, survey: &Survey) -> bool {
+        let shown = survey.your_end.as_ref().map(|it| it.statement.incarnation);
+        let shown = shown.and_then(|it| Life::try_from(it).ok());
+        let at_start = self.patience.rival.filter(|_| self.patience.rivals == 0);
+        let is_earlier = shown
+            .zip(at_start)
+            .is_some_and(|(it, (at_start, _))| it <= at_start);
+        is_earlier && replica.safety().life().is_none()
     }
 
     pub fn on_report(

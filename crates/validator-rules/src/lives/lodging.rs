@@ -3,6 +3,8 @@
 //! A floor that rose at once would void every batch on its way, and a liar can claim without pause. So a voter first only *shows*
 //! the claim, and raises the floor a grace later. It has one claim in grace for each seat, and keeps the highest that waits, so no
 //! lodging takes more than two. One that does not vote has nothing to void, and raises floors at once.
+//!
+//! A voter also takes each claim that it has only been shown. So one that was dark at an admission still comes to refuse the old life.
 
 use super::Waits;
 use crate::{
@@ -123,6 +125,16 @@ impl Lodgings {
         for (_, Grace { claim, next, .. }) in Vec::from_iter(self.graces.extract_if(.., is_due)) {
             replica.raise_floor(&claim);
             next.iter().for_each(|next| self.take(replica, next));
+        }
+
+        let is_unheld = |claim: &&Signed<Life>| {
+            replica.is_voting()
+                && claim.statement > replica.safety().floor(claim.signer)
+                && !self.graces.contains_key(&claim.signer)
+        };
+        let shown = replica.others().filter_map(|it| replica.named_claim(it));
+        for claim in Vec::from_iter(shown.filter(is_unheld).cloned()) {
+            self.take(replica, &claim);
         }
     }
 

@@ -20,7 +20,7 @@ impl Replica {
         self.maker.claim(seat)
     }
 
-    /// Names these `claims` from now on. That raises no peer's floor, but one for our own seat may end our life.
+    /// Names these `claims` from now on. A voter raises its floors to them a grace later, and one for our own seat may end our life.
     pub fn learn_claims(&mut self, claims: &Claims) {
         self.maker.learn(claims);
         if let Some(ours) = claims.0.iter().find(|claim| claim.signer == self.me) {
