@@ -27,14 +27,16 @@
 
 ## Runs
 
-All were on four cores of a shared machine, with a debug build. Its load was 60 to 290 on 32 cores, and compilers ran on those four too. So they show safety, and little about time. The outside check excused only `P8/undecided`.
+All were on four cores of a shared machine, with a debug build. Its load was 60 to 360 on 32 cores, and compilers ran on those four too. So they show safety, and little about time. The outside check excused only `P8/undecided`.
 
 | Run | Result |
 |---|---|
 | The check, `-upgrade-from` 0.2.0, seed 1: anchors, a shop and indexers, a roster to version 2, a twin, a wipe, a change of anchor | **Failed once,** on `D2/indexer-denies`. A wiped indexer still said "not yet" after 65 s, where 60 are allowed. It was whole some 15 s later. All else held over 140,329 transfers, the slowest payment took 5.6 s, and each honest seat left life 0. It was not run again |
 | The check, the three twins, seed 2 | Held, over 30,701 transfers |
 | The check, CI's two plays | Held |
+| The check, seed 3: an old machine, old memory and a restored anchor, and an old disk | Held, over 21,106 transfers |
 | `power-cuts.toml`, no anchors, before the grace was skipped | **Failed** P5. Nobody was paid from second 4 to 42, or from 65 to the end. The other promises held |
+| The same, with the grace skipped | **Failed** P5. A reboot of all took 3 to 7 s where it ended, and 311,587 of 396,021 were confirmed, against 110,244. But nobody was paid from 66 to 98, through three cuts. The cores were full, and the fickle liar may have withheld its report: we did not tell those apart |
 | `upgrade-one-machine.toml`, with 0.2.0's lab. It asks for ten cores | **Failed** P5: the cores were full, and 2,700 of 7,500 a second settled. The other promises held. It opens no roster |
 
 Not run: the check's whole timetables, with and without `-anchor`.
