@@ -14,4 +14,4 @@ A gateway says `not_found` once a quorum has denied a slot's receipt. Each quoru
 **What it costs.** 804 bytes for each question among 100, once a seat has left life 0. While over `f` validators run 0.2.0, a slot that was never used gets 503, and not 404. The pool takes either for a denial, so no payment waits.
 We could have asked such a validator for its locks too. That is a second round trip, and code that only the upgrade needs.
 
-**Tests.** `a_replaced_process_helps_to_deny_no_receipt`, `gateways_pay_and_look_up_across_the_switch` and `a_denial_on_wire_5_is_not_a_plain_one`. Each fails without its fix.
+**Tests.** `a_replaced_process_helps_to_deny_no_receipt`, `gateways_pay_and_look_up_across_the_switch` and `a_denial_on_wire_5_is_not_a_plain_one`. Only the trap that was expected to fail has been seen to fail without the fix.

@@ -1,6 +1,6 @@
 # Key handover
 
-> 2027-01-08, `eed1c377`. **Left out.** It is built, and kept in that commit. No release has it.
+> 2027-01-08, `eed1c377`. **Left out.** It is built, and kept in that commit. No release has it. [New keys](keys.md) took its place.
 
 ## What stopped it
 

@@ -51,10 +51,6 @@ fn read(hub: &Hub) -> Result<Option<Verified<Roster>>, Error> {
     if draft.as_ref() == known.as_deref() {
         return Ok(known);
     }
-    // Not every client follows a change of keys yet: see `journal/decisions/keys.md`.
-    if (draft.iter()).any(|draft| hub.network.rosters().newcomers(draft).next().is_some()) {
-        return Err(FileError::new(&path, "this build backs no roster that changes a key").into());
-    }
     let verified = draft.map(|draft| draft.verified(&hub.network)).transpose();
     Ok(verified.map_err(|invalid| FileError::new(&path, invalid))?)
 }
