@@ -4,7 +4,7 @@
 
 The tester was a model that wrote none of it. It read the rules that only their author had read, and played each suspicion out among four validators, of which one lied. The machine was shared and overloaded, and the build was a debug one, so no time here is a measurement.
 
-**It got two receipts for one slot in seven ways, three of them on real processes.** None is in count a or in the floors. All are in what decides that a start may keep its life, or may count on fewer peers.
+**It got two receipts for one slot in eight ways, three of them on real processes.** None is in count a or in the floors. All are in what decides that a start may keep its life, or may count on fewer peers.
 
 ## Finds
 
@@ -14,14 +14,22 @@ Each page has the bug's present state.
 |---|---|---|
 | [Z4302](../bugs/Z4302-a-witness-follows-a-lost-store.md) | Two snapshots of a disk, put back in turn | The simulator, and real processes |
 | [Z4300](../bugs/Z4300-a-word-leaves-the-last-life-open.md) | A true word, and then a snapshot or a suspended machine | The simulator, and real processes |
-| Z4301 | A bad sector, a reboot, `recover`, and `trust --alone`, which undid the cut | Real processes |
+| [Z4301](../bugs/Z4301-a-word-undoes-a-cut.md) | A bad sector, a reboot, `recover`, and `trust --alone`, which undid the cut | Real processes |
 | [Z4303](../bugs/Z4303-a-copy-of-a-store-that-has-jumped.md) | A copy from the middle of a recovery, and a true word that races it | The simulator |
 | [Z4304](../bugs/Z4304-a-row-that-is-taken-again.md) | Two anchors that were dropped and named again, and two old disks | The simulator |
 | [Z4305](../bugs/Z4305-twins-of-two-seats-outlast-life-0.md) | Twins of two seats from before the switch | The simulator |
 | [Z4307](../bugs/Z4307-a-founders-row-has-no-address.md) | A database moved before a founder's first start, and a clone | The simulator |
+| [Z4308](../bugs/Z4308-a-witness-knows-only-a-length.md) | An old snapshot that starts elsewhere, and is then moved to the first machine | The simulator |
 | [Z4306](../bugs/Z4306-the-switch-drops-a-word.md), a stall | Sleeping through the switch, and no liar | The simulator, and real processes |
 
-The earlier traps' liar signed anything, but told the truth in surveys. Z4300 and Z4302 need one that also denies what it has heard.
+The earlier traps' liar signed anything, but told the truth in surveys. The traces of Z4302, Z4308 and Z4300's snapshot need one that also denies what it has heard.
+
+**The first fix of Z4302 opened a wider hole,** which a trap showed before it landed. A lost store's witness kept a span that reached into a standby's life, and so vouched for any snapshot of that standby.
+
+## A random walk
+
+[`traps/histories.rs`](../../crates/sim/tests/traps/histories.rs) does 40 random things to one seat on two machines: snapshots, empty disks, reboots, dropping and naming an anchor, and restored dumps. A start that keeps its life must hold all that life's votes, and the seat must always rejoin.
+Before the fixes, 3 of 200 walks failed: two by Z4302, and one by Z4308, which nobody had thought of. After them, and with a reboot to avoid Z4308, 300 pass. It gives no word, and runs one process at a time.
 
 ## What held on real processes
 

@@ -300,3 +300,30 @@ fn a_lost_stores_witness_vouches_for_no_later_life() {
     restore(&mut cluster, 0, old);
     assert!(!pays_the_rival(&mut cluster, 0), "money was spent twice");
 }
+
+/// Bug Z4308. An old snapshot is started on another machine, where it doubts. That volume is then moved to the first machine.
+#[test]
+#[should_panic(expected = "money was spent twice")]
+fn a_witness_vouches_for_no_log_that_grew_elsewhere() {
+    let mut cluster = of_four();
+    cluster.isolate(2);
+    let [old, liars] = [0, LIAR].map(|it| snapshot(&mut cluster, it));
+    cluster.corrupt(LIAR, None);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    scatter(&mut cluster);
+    assert!(certify(&mut cluster, [(0, 0), (1, 1)], SHOP));
+    let length = snapshot(&mut cluster, 0).end();
+
+    let standby = cluster.add_twin(0);
+    cluster.isolate(standby);
+    cluster.roll_back_in_silence(standby, old);
+    while cluster.disk(standby).end() < length {
+        reboot(&mut cluster, standby);
+        cluster.run(100);
+    }
+    let grown = snapshot(&mut cluster, standby);
+    liar_forgets(&mut cluster, liars);
+    restore(&mut cluster, 0, grown);
+    assert!(!pays_the_rival(&mut cluster, 0), "money was spent twice");
+}
