@@ -2004,24 +2004,26 @@ A real network now refuses a small disk budget, and [the rules that served only 
 
 ## A judge's verdicts on the changes since `1ae1ef63`
 
-A model that wrote none of these changes read them, up to `d7d39224`. It ran nothing, so the verdicts are model-labelled. It compared the names of all tests, and read each hunk that removes a line in the tests, `check/`, the lab, the simulator's worlds and liars, and the planted bugs. It did not read new tests, or most of the simulator's `cluster/`.
+A model that wrote none of these changes read them, up to `9c5cc362`. It ran nothing, so the verdicts are model-labelled. It compared the names of all tests, and read each hunk that removes a line in the tests, `check/`, the lab, the simulator's worlds and liars, and the planted bugs. It did not read new tests, or most of the simulator's `cluster/`.
 
-**No older scenario changed, no planted bug was removed, and no older test's time limit was raised.** An entry above that is not named here is as strict as what it replaced, or went with the feature that it tested.
+**No older scenario changed, no planted bug was removed, and no older test's time limit was raised.** An entry above that is not named here is as strict as what it replaced, or went with the feature that it tested. Only the first row has been mended.
 
-| Test | Has an entry | Verdict | Since |
-|---|---|---|---|
-| `one_indexers_false_zero…` (Z1028), `a_history_is_not_complete…` (F16) | No | **Lost.** They were deleted beside two tests of networks that do not thaw, and have nothing to do with those | |
-| `a_slow_reader_does_not_ask_again…`, `a_liars_fences_spoil_no_cut`, and the fences of `liars_gain_no_extra_checkpoints…` | No | **They attack nothing.** They use version 1's messages on a network of version 2. The first then passes on the grace alone | |
-| `a_slow_round_is_not_taken_for_a_lost_one` | Yes | **Against the rule.** It was kept in version 1 so that it passes. By its entry, version 2 fails three times as often | |
-| `lasting.rs`, `a_false_report_does_not_shut_out…` | Yes | **Weaker.** They test behaviour, and no new network runs their version. The first is the bound on what a liar can make a validator keep | |
-| `a_doubter_that_gives_no_report…`, `a_feed_in_doubt_does_not_stand…`, `old_disks_give_no_second_receipt_when_paused…`, `an_operators_word_ends_the_doubt_of_an_emptied_anchor…`, `a_liar_that_invents_a_successor…`, `a_clock_that_was_fast_for_a_second…` | As a class | **Weaker.** Their set-up is version 1's, but what they demand is behaviour, and I found no twin of that case. The other traps in version 1 are about its own rules, or have twins | |
-| The expected failures of U2 and U6 | Yes | Right for version 2. But both bugs are still listed for version 1, where nothing shows them now | |
-| `D121/thaws` | Yes | **Weaker.** It passes if one of three kinds of owner froze, where it needed all | |
-| `-upgrade-from` | In part | It does more. But it opens version 2 before it wipes and reboots, so the outside check no longer does those under version 1 | |
-| `credits.rs`, with `trusting_opening` | Yes | A narrower promise, as its entry says. The tests are as strict about what is left | |
-| The room in bytes | Yes | They went with their rules. Nothing now sends a burst at a nearly full store and measures it, since a real budget is too large for a test | |
-| The seeds that once failed | No | All but two now run in version 2, so they are other runs. Each of their bugs has a scripted test, by their comment | |
-| `P3/signed-twice-after-loss`, `receipt`, `judge_list`, and the shop's tests of U15, Z170 and Z1875 | Yes | Stricter | |
+| Test | Has an entry | Verdict |
+|---|---|---|
+| `one_indexers_false_zero…` (Z1028), `a_history_is_not_complete…` (F16) | No | **Lost.** They were deleted beside two tests of networks that do not thaw, and have nothing to do with those. Restored since |
+| `a_slow_reader_does_not_ask_again…`, `a_liars_fences_spoil_no_cut`, and the fences of `liars_gain_no_extra_checkpoints…` | No | **They attack nothing.** They use version 1's messages on a network of version 2. The first then passes on the grace alone |
+| `a_slow_round_is_not_taken_for_a_lost_one` | Yes | **Against the rule.** It was kept in version 1 so that it passes. By its entry, version 2 fails three times as often |
+| `lasting.rs`, `a_false_report_does_not_shut_out…` | Yes | **Weaker.** They test behaviour, and no new network runs their version. The first is the bound on what a liar can make a validator keep |
+| `a_doubter_that_gives_no_report…`, `a_feed_in_doubt_does_not_stand…`, `old_disks_give_no_second_receipt_when_paused…`, `an_operators_word_ends_the_doubt_of_an_emptied_anchor…`, `a_liar_that_invents_a_successor…`, `a_clock_that_was_fast_for_a_second…` | As a class | **Weaker.** Their set-up is version 1's, but what they demand is behaviour, and I found no twin of that case. The other traps in version 1 are about its own rules, or have twins |
+| The expected failures of U2 and U6 | Yes | Right for version 2. But both bugs are still listed for version 1, where nothing shows them now |
+| `D121/thaws` | Yes | **Weaker.** It passes if one of three kinds of owner froze, where it needed all |
+| `-upgrade-from` | In part | It does more. But it opens version 2 before it wipes and reboots, so the outside check no longer does those under version 1 |
+| `credits.rs`, with `trusting_opening` | Yes | A narrower promise, as its entry says. The tests are as strict about what is left |
+| The room in bytes | Yes | They went with their rules. Nothing now sends a burst at a nearly full store and measures it, since a real budget is too large for a test |
+| The seeds that once failed | No | All but two now run in version 2, so they are other runs. Each of their bugs has a scripted test, by their comment |
+| `an_idle_sibling_that_lacks_the_same_link…`, and those of dead or sick siblings | Yes | Their workloads changed with the design, and `wallets_that_rest_for_long…` starts 300 ms later. They demand the same. The first was wrong as it stood |
+| The older tests of overload | Yes | Unchanged, but they bypass `admit`. So they no longer show what a real gateway does in overload, and only `shedding.rs` does |
+| `P3/signed-twice-after-loss`, `receipt`, `judge_list`, and the shop's tests of U15, Z170 and Z1875 | Yes | Stricter |
 ## Siblings pass only copies
 
 These relied on [hashed homes](decisions/overload.md#siblings), which were the bug. All are in `gateway-rules/tests/gateway`. The tests with impatient wallets are unchanged.
