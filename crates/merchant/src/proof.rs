@@ -80,6 +80,8 @@ pub struct Proof<'a> {
     /// The new payments that the opening balance may hold, and those that may have been missing.
     maybe_old: Vec<Paid>,
     maybe_found: Vec<Paid>,
+    /// Those of the first that it may hold even if no other payment has covered them.
+    maybe_opening: Vec<Paid>,
     /// The payments that the ledger may have lost.
     maybe_lost: Vec<Paid>,
     /// Those that it has lost for good, since rivals have settled their slots.
@@ -126,6 +128,7 @@ impl<'a> Proof<'a> {
             unsure,
             maybe_old: Vec::new(),
             maybe_found: Vec::new(),
+            maybe_opening: Vec::new(),
             maybe_lost: Vec::new(),
             replaced: BTreeSet::new(),
             was_answered: false,
@@ -198,6 +201,11 @@ impl<'a> Proof<'a> {
                 Some(time) => self.merchant.books.named_by(&page, time).await?,
                 None => Default::default(),
             };
+            let (books, unplaced) = (&self.merchant.books, &self.progress.unplaced);
+            let early = match may_be_old {
+                true => books.may_predate_opening(&page, unplaced).await?,
+                false => Default::default(),
+            };
             for payment in &page {
                 let (paid, number) = ((payment.slot(), payment.amount), payment.number);
                 let is_new = number > self.progress.compared;
@@ -213,6 +221,8 @@ impl<'a> Proof<'a> {
                 }
                 self.unsure.extend(is_unsure.then_some(paid));
                 self.maybe_old.extend(is_maybe_old.then_some(paid));
+                let is_early = is_maybe_old && early.contains(&paid.0);
+                self.maybe_opening.extend(is_early.then_some(paid));
                 self.maybe_found.extend(is_maybe_found.then_some(paid));
                 let matters = is_unsure || is_maybe_old || is_maybe_found;
                 self.unasked.extend(matters.then_some(paid.0));
@@ -276,7 +286,7 @@ impl<'a> Proof<'a> {
         self.note_settled(&mut progress);
         self.note_lost(&mut progress);
         let suspected = self.note_suspects(&mut progress);
-        (progress.unplaced).note(&self.reckoning, &self.before, &self.maybe_old);
+        (progress.unplaced).note(&self.reckoning, &self.before, &self.maybe_opening);
 
         let most = lack.at_most.max(lack.at_least);
         let most = (self.found() + suspected).saturating_add_signed(most);

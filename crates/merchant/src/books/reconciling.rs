@@ -95,6 +95,9 @@ impl Progress {
         // A sum that is given up was lacking at the last doubt.
         if totals.opening_balance > self.opening.0 {
             self.unplaced.marks = self.doubt.clone().unwrap_or_default();
+            if self.round > 0 {
+                self.unplaced.raised_at = self.given_up_at.max(totals.doubted_at);
+            }
         }
         self.opening = (totals.opening_balance, marks);
         if self.round > 0 {
@@ -124,6 +127,7 @@ async fn progress(db: &mut AnyConnection, totals: &Totals) -> Result<Progress, E
     if let Some(mut kept) = row.and_then(|row| serde_json::from_str::<Progress>(&row.cursor).ok()) {
         if kept.unplaced.marks == Marks::default() {
             kept.unplaced.marks = kept.opening.1.clone();
+            kept.unplaced.raised_at = kept.given_up_at;
         }
         return Ok(kept);
     }

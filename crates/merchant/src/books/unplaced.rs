@@ -5,9 +5,13 @@
 //! payments, and report it until it is shown to be counted twice. Finding the hidden payment does that, and so does giving it up.
 
 use super::Books;
-use crate::{Error, records::Totals};
-use lantern_protocol::{CreditsQuery, Marks, Reckoning, Slot};
+use crate::{
+    Error, Payout,
+    records::{Payment, Totals},
+};
+use lantern_protocol::{CreditsQuery, Marks, Millis, Reckoning, Reference, Slot};
 use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
 
 /// The payments that no validator has placed after the opening balance was set.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -19,6 +23,9 @@ pub struct Unplaced {
     sum: u128,
     /// What was paid between `init` and the first start, which no mark can show to be new.
     pub before_start: u128,
+    /// When the operator last gave up a loss. Invoices and deposit links from before then may have payments in that balance.
+    #[serde(default)]
+    pub raised_at: Option<Millis>,
 }
 
 impl Unplaced {
@@ -45,6 +52,36 @@ impl Unplaced {
 }
 
 impl Books {
+    /// Those of `payments` that the opening balance may hold: all but what names an invoice, a deposit link or the
+    /// treasury's own upkeep that is newer than it.
+    pub async fn may_predate_opening(
+        &self,
+        payments: &[Payment],
+        unplaced: &Unplaced,
+    ) -> Result<HashSet<Slot>, Error> {
+        let named_before = match unplaced.raised_at {
+            Some(time) => self.named_by(payments, time).await?,
+            None => HashSet::new(),
+        };
+        let is_own = |payment: &&Payment| payment.sender == self.config.account;
+        let own = Vec::from_iter(payments.iter().filter(is_own).map(|it| it.reference));
+        let mut upkeep = self.find::<Payout>(&own).await?;
+        upkeep.retain(|payout| Some(payout.created_at) > unplaced.raised_at);
+        let upkeep = HashSet::<Reference>::from_iter(upkeep.iter().map(|payout| payout.id));
+
+        let may_predate = |payment: &&Payment| {
+            let is_named = payment.invoice.is_some()
+                || payment.customer.is_some()
+                || (is_own(payment) && upkeep.contains(&payment.reference));
+            !is_named || named_before.contains(&payment.reference)
+        };
+        Ok(payments
+            .iter()
+            .filter(may_predate)
+            .map(Payment::slot)
+            .collect())
+    }
+
     /// The most that may be missing, beyond what certainly is.
     pub async fn may_be_missing(&self) -> Result<u128, Error> {
         let unplaced = self.last_progress().await?.unplaced;

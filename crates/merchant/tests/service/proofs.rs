@@ -344,6 +344,24 @@ async fn an_old_payment_that_validators_cannot_place_does_not_stand_in_for_a_hid
     tokio::join!(play(true), play(false));
 }
 
+/// Z4330.
+#[tokio::test]
+async fn one_unit_that_validators_cannot_place_puts_no_later_deposit_in_doubt() {
+    let (mut shop, _) = Shop::with_an_opening_balance().await;
+    let customer = serde_json::json!({"customer": "alice"});
+    let link = shop.insist("/v1/deposit-links", "k", customer).await;
+    let link = link["id"].as_str().unwrap();
+    for (reference, amount, received) in [(NO_REFERENCE, 1, "1"), (link, 4000, "4001")] {
+        shop.stop().await;
+        shop.pay(reference, amount);
+        shop.committee.places.lock().unwrap().restart();
+        shop.start().await;
+        shop.once("/v1/account", "received", received).await;
+        shop.linger().await;
+        assert_eq!(shop.get("/v1/account").await["may_be_missing"], "1");
+    }
+}
+
 #[tokio::test]
 async fn what_is_paid_between_init_and_the_first_start_raises_no_doubt() {
     let (mut shop, _) = Shop::with_an_opening_balance().await;
