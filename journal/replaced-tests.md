@@ -2036,3 +2036,8 @@ These relied on [hashed homes](decisions/overload.md#siblings), which were the b
 | `an_idle_sibling_that_lacks_the_same_link_is_no_home` | An expected failure, with two gateways. To pass nothing to the only sibling is wrong if the liar would vote for it. It now has a third, and demands that all goes there |
 
 Older tests of overload, such as `at_three_times_capacity_the_excess_waits_…`, are unchanged. They submit without `admit`, so no overload is detected, and they test the queue alone. `shedding.rs` goes through `admit`, as a real gateway does.
+
+## After that verdict
+
+The three tests whose attack was missing have it again: the slow reader holds back version 2's reports, and the other two also run under version 1. Those two still have no attack under version 2.
+`a_slow_round_is_not_taken_for_a_lost_one` fails under version 2, which is now an expected failure beside it, and part of Z702. The other weakenings stand, and are in [the gaps](../check/gaps.md).

@@ -344,6 +344,7 @@ fn liars_that_answer_polls_and_withhold_votes_do_not_make_a_needed_request_wait(
 }
 
 /// Liars choose the transfer on which the roll is called. Whatever it is, every honest validator must answer.
+#[apply(in_both_versions)]
 #[test]
 fn liars_gain_no_extra_checkpoints_by_spoiling_the_roll_call() {
     for (sender, sequence, is_split) in [(ALICE, 0, true), (ALICE, 1 << 40, false), (2, 0, false)] {

@@ -216,6 +216,7 @@ fn checkpoints_beside_a_laggard(is_fenced: bool) -> u64 {
     cluster.count(0, Event::Checkpointed)
 }
 
+#[apply(in_both_versions)]
 #[test]
 fn a_liars_fences_spoil_no_cut() {
     let [usual, fenced] = [false, true].map(checkpoints_beside_a_laggard);

@@ -68,6 +68,13 @@ fn a_slow_round_is_not_taken_for_a_lost_one() {
     one_try_is_enough(warm_up);
 }
 
+/// Bug Z702. Under lineups it depends more on the moment, for no known cause.
+#[test]
+#[should_panic(expected = "it was in")]
+fn nor_is_it_under_lineups() {
+    one_try_is_enough(warm_up);
+}
+
 /// Bug Z702.
 #[test]
 #[should_panic(expected = "it was in")]
