@@ -1,6 +1,6 @@
 # Z3502: A slow gateway held up its share of every sibling's senders
 
-> 2027-01-10, `806db036`. Rank 2. **Fixed.** Only virtual time shows that. On a swamped machine the slow gateway's own wallets [did worse](../decisions/overload.md#real-processes), before a last change.
+> 2027-01-10, `806db036`. Rank 2. **Fixed.** Only virtual time shows that. Real processes at 6,000 a second show [no harm, and no certain gain](../decisions/overload.md#a-starved-gateway-at-a-rate-that-is-carried). On a swamped machine the slow gateway's own wallets [did worse](../decisions/overload.md#real-processes) before a last change, and that was not run again.
 
 **How it showed.** [At full size](../runs/full-size-0.2.0.md), some payments waited over 30 s in a backlog.
 

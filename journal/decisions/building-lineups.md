@@ -67,6 +67,42 @@ before it batches the transfer. So the test holds a new gateway to what it takes
 **Reports.** Among seven at 1,000 payments a second, with over 50 locks in flight at each peer, a recovery was sent no lock. So a report is its floors, 74 bytes for each seat that has left life 0, and the latest roster.
 A lost disk votes again 9 to 11 s after its start. A reboot of all four takes under 4 s, with no operator.
 
+## What a payment costs
+
+`1ae1ef63` founds its networks in version 1, and `b30529a7` in version 2. The later one also has thinned proofs, private snapshots and [new rules for gateways](overload.md), so this measures them all together.
+Each had three runs, in turn, on a 32-core AMD EPYC sandbox with no IFMA, whose host was shared. Every payment of the load was confirmed, and no promise broke.
+
+    CARGO_PROFILE_RELEASE_LTO=off cargo build --release --locked -p lantern-cli -p lantern-lab
+    A: lantern-lab solo --committee 100 --wallets 1000000 --rate 50000 --seconds 15 --cores 8 --seed 1 --out a --json
+    B: lantern-lab bench --validators 16 --wan --faulty 5:dark --wallets 200000 --rate 5000 --seconds 20 --sdk-wallets 50 --seed 1 --out b --json
+
+| Case | Figure | Before | After |
+|---|---|---|---|
+| A. One validator of 100 | Its µs a transfer | 61.5; 49.7; 51.1 | 61.4; 49.3; 53.5 |
+| | Of that, in its rules | 4.08; 2.83; 2.97 | **4.28; 2.96; 3.33** |
+| | A bare signature check meanwhile, µs | 25.4; 23.2; 22.6 | 24.4; 20.1; 22.4 |
+| | Until its vote, p50, ms | 26.7; 22.6; 22.8 | 28.0; 22.6; 23.3 |
+| | p99, ms | 50.2; 40.5; 41.0 | **74.8**; 40.5; 41.5 |
+| | Disk, MiB | 217; 216; 216 | 217; 216; 216 |
+| | Processor time that the host stole, % | 2.0; 0.0; 0.1 | 3.1; 0.1; 0.1 |
+| B. Four regions, calm | Confirmed, p50, ms | (303); 248; 246 | 242; 240; 244 |
+| | p99, ms | (447); 307; 315 | 307; 311; 303 |
+| | A tap, p50, ms | (836); 639; 639 | 606; 614; 623 |
+| | p99, of about 140 taps, ms | (1,008); 713; 713 | 661; **721; 729** |
+| | A validator's µs a transfer | (116); 111; 111 | 112; 105; 109 |
+| | Of that, in its rules | (15.5); 13.8; 14.6 | 14.9; 13.8; 14.7 |
+| | A gateway's µs a payment | (265); 262; 269 | 264; 245; 259 |
+| | Bytes a transfer on a validator's links | (136); 146; 147 | 147; 147; 147 |
+| | Processor time that the host stole, % | (42.4); 13.2; 8.0 | 0.6; 3.7; 6.2 |
+
+The run in brackets does not count: the emulator was `overloaded`, with 32% of its packets late.
+
+**No added cost shows in a whole process, or in a payment's time.** In A the median rose by 5%, but one build's runs differ by 24%, so a cost of that size could hide. B's slightly better figures are no gain, since the host stole more from the old build's runs.
+
+**The rules' thread may cost more.** In A it did in all three pairs, by 5%, 5% and 12%, or 0.1 to 0.4 µs. The ranges overlap, and B shows nothing. More cores cannot speed that thread up, so measure it again on a steady machine.
+
+**Not measured:** no run held a checkpoint, or was long enough to need a private snapshot, and nobody lied or recovered. So this is what those features cost while they are idle.
+
 ## Seeds
 
 Seeds and traps found their networks in version 2. `FENCES=1` founds them in version 1, and `UPGRADE=1` then opens version 2 in mid-run, also during a recovery or a reboot of all.

@@ -68,9 +68,33 @@ We take the extra batching to be transfers whose money was turned away. They now
 | `split` | About 4 | | 1.46; 1.58 | Only 35% and 33% were confirmed |
 
 **A starved gateway's own wallets did worse.** We scaled D down to 6,000 and then 2,400 a second, on four cores of a machine whose load average was 170 to 300, so that every process was starved. p99 was 11.7, 6.9, 5.8, 5.0 and 7.5 s before, and **14.4, 18.4, 8.5, 10.2 and 10.2** after.
-We think that validators always had a queue there, so siblings called themselves busy: wallets put off their copies, and those were then passed back for 5 to 10 s. So a pulse now shows only the gateway's own backlog, and one with none takes a copy back after 1 to 2 s. **That is tested only in virtual time,** and came after every run on this page. D has not been run on a machine that carries it.
+We think that validators always had a queue there, so siblings called themselves busy: wallets put off their copies, and those were then passed back for 5 to 10 s. So a pulse now shows only the gateway's own backlog, and one with none takes a copy back after 1 to 2 s. That came after every run above, and [the next section](#a-starved-gateway-at-a-rate-that-is-carried) measures it. The swamped case was not run again, and D has not been run at its own 40,000 a second on a machine that carries that.
 
 **Each change by itself** is shown only in virtual time, by the table above and by the tests that fail without it. The real runs have them all together.
+
+## A starved gateway, at a rate that is carried
+
+    lantern-lab scenario scenarios/slow-home.toml --set load.rate=6000 --out run --json
+
+Three alternating runs each, of `1ae1ef63` and of `b30529a7`, which has those last two rules. Both played the same scenario, on a 32-core sandbox with no IFMA and no LTO, whose host was shared.
+[The costs of a calm payment](building-lineups.md#what-a-payment-costs) come from the same runs. Every run confirmed all 166,322 payments, and broke no promise. The counts are from `histograms.json`.
+
+| | Before | After |
+|---|---|---|
+| p50, ms | 87; 62; 71 | 63; **72**; 41 |
+| p99, ms | 1,065; 713; 1,008 | 631; **737**; 565 |
+| The slowest, ms | 1,909; 1,017; 1,458 | 805; **1,035**; 773 |
+| Took over 1 s | 2,161; 1; 1,685 | 0; **53**; 0 |
+| Took over 2 s, or over 6 s | None | None |
+| Sent again | 3,198; 586; 498 | 1,070; 417; **840** |
+| Batched for each confirmed | 1.064; 1.062; 1.071 | 1.066; 1.072; 1.063 |
+| A gateway's µs a payment | 269; 263; 282 | 265; 273; 267 |
+| Processor time that the host stole, % | 7.9; 1.0; 1.6 | 0.0; 3.5; 0.4 |
+
+**No harm shows, and a gain is not proved.** The tail was shorter in two pairs, and a little longer in one. The ranges overlap, and in each pair the longer tail belongs to the run that lost more time to the host.
+
+The fault did bite: p99 was about 0.2 s before it, and over 0.4 s in nearly every second of it. But the old build kept nobody waiting for 2 s either, so this rate does not reproduce Z3502's long waits. Nor does it test the busy validators for which the last two rules were made.
+The commits also differ by much else, such as version 2 of the rules.
 
 ## A new gateway
 
