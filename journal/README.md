@@ -240,7 +240,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 
 | Page | What was run |
 |---|---|
-| [The check of `9c5cc362`](runs/checking-9c5cc362.md) | Version 2, private snapshots and a change of keys under faults: no double spend, three finds, and no plain run that passed. |
+| [The check of `9c5cc362`](runs/checking-9c5cc362.md) | Version 2, private snapshots and a change of keys under faults: no double spend, four finds, and no run of the outside check that passed. |
 | [The check of `050c2d30`](runs/checking-050c2d30.md) | Nine records under faults, upgrades from 0.2.0, two late answers, and a verdict on each promise. |
 | [Breaking the fixes of 0.3.0](runs/breaking-the-fixes-of-0.3.0.md) | Cancelling, refusals, feeds, the shop and settings under faults: four finds, and what held. |
 | [Four full-size runs of 0.2.0](runs/full-size-0.2.0.md) | It missed the second under attack, and its feed collapsed in overload. |

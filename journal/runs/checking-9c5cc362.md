@@ -4,7 +4,7 @@
 
 The tester was a model that wrote none of the product. It recorded what clients sent and got back while nodes failed under load, and held each record to the promises.
 
-**No record shows money spent twice, a lost receipt or a wrong ledger. But neither plain run passed, and no run with the worst liars reached its end.**
+**No record shows money spent twice, a lost receipt or a wrong ledger. But no run of the outside check passed, and no run with the worst liars reached its end.**
 No limit was changed. One run was repeated, with a mended lab, to find out whose fault its failure was.
 
 `4ea06a47` has version 2 of the rules, private snapshots, metered deliveries and the deposit's marker. `9c5cc362` adds the new overload and siblings, the fixes of Z4302 to Z4304, and changes of keys. Neither has the fix of Z4330.
@@ -25,7 +25,7 @@ Each record of [the outside check](../../check/README.md) was also judged by an 
 | 43307 | `9c5cc362` | The lab: two keys of seven replaced, a liar, crashing senders, a restart, a wipe and a dead gateway | 4 | 44,401 | 4 | **Failed:** P5 and P6, through a bug of the lab ([Z4331](../bugs/Z4331-the-labs-senders-keep-the-old-committee.md)) |
 | 43307 | `9c5cc362` | The same, with that mended | 8 | 44,528 | 4 | Passed. The slowest payment took 7.2 s |
 | 43308 | `9c5cc362` | `-faulty worst` | 16, with others | 41,719 | 34 | Stopped after 100 s, to free the machine |
-| 43309 | `9c5cc362` | `-upgrade-from` 0.2.0 | 8 | | | It had not ended when this was written |
+| 43309 | `9c5cc362` | `-upgrade-from` 0.2.0 | 8 | 135,045 | 52 | **Failed:** `D68/unanswered`, three times, by up to 1.4 s ([Z4333](../bugs/Z4333-payout-requests-wait-out-lossy-links.md)) |
 
 A run that did not end has no final ledgers, so the check applies only its limits on time. The stricter judge still compares receipts, votes and reads.
 In the two that were stopped, it found only J21. A first start of 43305 ended at once, since its folder's name was taken.
@@ -51,8 +51,8 @@ The ids are those of [the list](../../docs/promises.md). "Held" means that no re
 | The feed shows every payment or a gap, and invents nothing | D39, D40 | Held. But in 43304 a subscriber with no SDK got a gap, though it had missed nothing |
 | A wallet pays an id once, a cancelled payment is never paid, and a frozen account thaws | D46 to D49, D106 to D112 | Held |
 | An invoice that is paid in time is paid, a payout pays once, and the statement adds up | D58 to D67 | Held. No run aimed at the new holds |
-| A shop comes right by itself | D68 | **Broke** once, as Z4330 |
-| Payments go on through an upgrade from 0.2.0, its data opens in place, and a roster opens version 2 | D77, D168 | Held as far as 43302 and 43306 went, but for the shop's late answers in 43302 |
+| A shop comes right by itself | D68 | **Broke** once, as Z4330. Its answers were late in 43302, 43303 and 43309 |
+| Payments go on through an upgrade from 0.2.0, its data opens in place, and a roster opens version 2 | D77, D168 | Held, to the final ledgers in 43309 |
 | 150,000 transfers a second among 100 validators, within 1 s | D4 | Not tested |
 
 Also not reached: a gateway in overload, the timetable of anchors, the refusals of a real network, going back to 0.2.0, and the SDKs of TypeScript and Python.
