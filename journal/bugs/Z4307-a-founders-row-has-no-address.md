@@ -1,6 +1,6 @@
 # Z4307: A founder takes life 0 from its row at any address
 
-> 2027-01-10, `66bc7c88`. Rank 3. **Open.**
+> 2027-01-10, `66bc7c88`. Rank 3. **Fixed.**
 
 ## How it showed
 
@@ -10,11 +10,12 @@ That takes a clone and a copy of the server's files, so it is within the letter 
 
 ## The cause
 
-`init` logs no address. `has_its_keeper` mixes the present one into both sides of its comparison.
+`init` logged no address. `has_its_keeper` mixed the present one into both sides of its comparison.
 
-## What would mend it
+## The fix
 
-`init` logs the keeper.
+`init` logs the keeper, with its address, and the rule for a founder's first mark is gone. A founder whose anchor's address changes before its first start takes a new life, as at any later time.
+The planted bug is `a-founders-row-has-no-address`.
 
 ## Tests
 

@@ -16,7 +16,7 @@ use crate::{
 };
 use futures_util::future::join_all;
 use lantern_net::{Dialer, KeyFile};
-use lantern_protocol::{Millis, Network, Position, decode, time::WallTime};
+use lantern_protocol::{Millis, Network, Position, Protocol, decode, time::WallTime};
 use lantern_store::{Log, Store};
 use lantern_validator_rules::{
     LogIndex, Record, Testimony,
@@ -124,13 +124,18 @@ pub(crate) async fn may_found(config: &Config, files: &Files) -> Result<Option<D
 /// Vouches for a store that is known to be whole. Returns the end of its log.
 pub(crate) async fn found(
     config: &Config,
+    files: &Files,
     store: &Store,
     database: &mut Database,
 ) -> Result<u64, Error> {
     home::mark(&config.store)?;
     let mark = Mark::enrolling(rand::random());
-    let end = record(store, &Record::Anchor(mark))?;
-    (database.overwrite(Row::Held(mark.head_at(LogIndex(end)), 0))).await?;
+    let mut end = record(store, &Record::Anchor(mark))?;
+    let row = Row::Held(mark.head_at(LogIndex(end)), 0);
+    if files.identity.network.genesis().protocol() >= Protocol::LINEUPS {
+        end = record(store, &mark.founding_keeper(&database.address()))?;
+    }
+    database.overwrite(row).await?;
     Ok(end)
 }
 
@@ -163,7 +168,8 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     database.name_table(&config.key, Some(leaving))?;
 
     if standing == Some(Standing::Whole) {
-        witness.keep(Testimony::Word(found(config, &store, &mut database).await?));
+        let end = found(config, &files, &store, &mut database).await?;
+        witness.keep(Testimony::Word(end));
         return Ok((name, Enrolled::Whole));
     }
     if end.is_some() {

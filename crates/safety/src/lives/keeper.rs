@@ -6,18 +6,33 @@
 //!
 //! A database can be moved by copying its files, and the row then shows nothing. So its address counts too.
 
-use crate::{Replay, Safety};
+use super::LifeState;
+use crate::{Record, Replay, Safety, anchor::Mark};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Digest, Protocol};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Keeper {
-    /// The store has not run in any life. It is a founder's, or is empty, or was not voting when version 2 opened.
+    /// The store has not run in any life. It is an unanchored founder's, or is empty, or was not voting when version 2 opened.
     #[default]
     None,
     Witness,
     /// The row at one address, under one [claim](crate::anchor::Head::claim).
     Row(u64),
+}
+
+fn hash_of(address: &str) -> u64 {
+    let hash = Digest::of(&[address.as_bytes()]).0;
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash has eight bytes"))
+}
+
+impl Mark {
+    /// The record that follows a founder's first mark, if the genesis has lineups. It makes the row at `address` the keeper of life 0.
+    pub fn founding_keeper(&self, address: &str) -> Record {
+        let mut state = LifeState::default();
+        state.keeper = Keeper::Row(self.claim ^ hash_of(address));
+        Record::Life(Box::new(state))
+    }
 }
 
 impl Safety {
@@ -45,19 +60,14 @@ impl Safety {
 impl Replay {
     /// Says at which `address` this process finds its anchor. That comes before the row is judged.
     pub fn locate_anchor(&mut self, address: &str) {
-        let hash = Digest::of(&[address.as_bytes()]).0;
-        let bytes = hash.first_chunk().expect("a hash has eight bytes");
-        self.safety.lives.own.anchors_address = u64::from_le_bytes(*bytes);
+        self.safety.lives.own.anchors_address = hash_of(address);
     }
 
-    /// Whether this start has the keeper of its life. A founder's first start gets the row that it was founded with, and no other.
-    /// If there is none it gets any, if the witness says that it `is_whole`.
+    /// Whether this start has the keeper of its life. A founder that was given no row gets any, if
+    /// the witness says that it `is_whole`.
     pub fn has_its_keeper(&self, is_whole: bool) -> bool {
         match self.safety.lives.own.state.keeper {
-            Keeper::None if self.safety.is_upgraded() => false,
-            Keeper::None => (self.founding_row).map_or(is_whole, |claim| {
-                self.safety.present_keeper() == Keeper::Row(self.safety.row_of(claim))
-            }),
+            Keeper::None => is_whole && !self.safety.is_upgraded(),
             keeper => keeper == self.safety.present_keeper(),
         }
     }

@@ -3,10 +3,10 @@
 
 use super::{
     Action, Cluster, Party,
-    host::{Load, Loaded, Task},
+    host::{Host, Load, Loaded, Task},
 };
 use lantern_protocol::{
-    Digest, Millis, Signed, ValidatorId,
+    Digest, Millis, Protocol, Signed, ValidatorId,
     time::WallTime,
     wire::{self, Tenure},
 };
@@ -77,6 +77,11 @@ pub(super) struct Request {
     asker: Option<(Party, u32, Millis)>,
 }
 
+/// How its settings name its anchor.
+fn address(host: &Host) -> String {
+    format!("database-{}", host.database)
+}
+
 /// What a test can do with anchors.
 impl Cluster {
     /// Gives a validator an anchor, as `lantern anchor enrol` does. If it was running, it is restarted.
@@ -87,6 +92,7 @@ impl Cluster {
         }
         let entropy = self.dice.bytes();
         let leaving = self.last_leaving(validator);
+        let has_lineups = self.founding.network.genesis().protocol() >= Protocol::LINEUPS;
         let host = self.host_mut(validator);
         host.enrolled_after = Some(leaving);
         let end = end_of_log(host.disk.end(), host.disk.latest_first());
@@ -99,13 +105,16 @@ impl Cluster {
             _ => Mark::enrolling_in_doubt(entropy),
         };
         host.disk.append(&Record::Anchor(mark));
-        let end = host.disk.end();
-        host.disk.sync(end);
         let mut row = Row::Empty;
         if standing == Standing::Whole {
-            host.testimony = Testimony::Word(end);
-            row = Row::Held(mark.head_at(LogIndex(end)), 0);
+            row = Row::Held(mark.head_at(LogIndex(host.disk.end())), 0);
+            let has_lived = (host.disk.latest_first()).any(|it| matches!(it, Record::Life(_)));
+            if has_lineups && !has_lived {
+                host.disk.append(&mark.founding_keeper(&address(host)));
+            }
+            host.testimony = Testimony::Word(host.disk.end());
         }
+        host.disk.sync(host.disk.end());
 
         self.set_up_anchor(validator);
         self.server(validator).row = row;
@@ -287,7 +296,7 @@ impl Cluster {
         let host = self.host_mut(validator);
         let is_reload = !matches!(loaded.load, Load::Start);
         let entropy = loaded.identity.entropy;
-        let (trusts_disk, address) = (host.trusts_disk, format!("database-{}", host.database));
+        let (trusts_disk, address) = (host.trusts_disk, address(host));
         let anchoring = Anchoring::new(host.testimony, trusts_disk, is_reload, entropy, address);
 
         // A snapshot of memory believes that it still holds the row.

@@ -242,7 +242,6 @@ fn a_word_outlasts_the_news_that_version_2_is_open() {
 
 /// Bug Z4307. The database moves with all its files between `lantern init` and the first start. The first server is left running.
 #[test]
-#[should_panic(expected = "money was spent twice")]
 fn a_founder_takes_life_0_at_one_address_only() {
     let mut cluster = Cluster::stopped(founding_of_four(), Conditions::default(), 0);
     cluster.anchor(0);
