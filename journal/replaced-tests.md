@@ -2041,3 +2041,6 @@ Older tests of overload, such as `at_three_times_capacity_the_excess_waits_…`,
 
 The three tests whose attack was missing have it again: the slow reader holds back version 2's reports, and the other two also run under version 1. Those two still have no attack under version 2.
 `a_slow_round_is_not_taken_for_a_lost_one` fails under version 2, which is now an expected failure beside it, and part of Z702. The other weakenings stand, and are in [the gaps](../check/gaps.md).
+## The walk of operators' acts no longer avoids Z4308
+
+`histories.rs` rebooted a machine that was given a volume from the other. It no longer does, which is stricter. Z4308's trap now also demands that the two logs be of one length.

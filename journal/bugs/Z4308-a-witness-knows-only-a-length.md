@@ -1,6 +1,6 @@
 # Z4308: A witness vouches for an old log that has grown elsewhere
 
-> 2027-01-10, `66bc7c88`. Rank 2. **Open.**
+> 2027-01-10, `66bc7c88`. Rank 2. **Fixed under version 2. Open under version 1.**
 
 ## How it showed
 
@@ -17,10 +17,19 @@ C must hold no later position of A's. A copy of the files would show as one, so 
 
 The witness holds only an incarnation and an index, and a doubter keeps its incarnation until it claims a life. [Z4302](Z4302-a-witness-follows-a-lost-store.md) is the same weakness on one machine.
 
-## What would mend it
+## The fix
 
-The witness should hold something that only its own log has, such as the running hash that an anchor holds. Until then, reboot a machine before giving it a volume that has run elsewhere.
+The log now says that it has been elsewhere. A start that doubts logs first that the witness has *lapsed* as its life's keeper, and the claim of a row means the same. No witness vouches for such a log until it is admitted to a new life.
+The witness's file is unchanged, so an upgrade costs no doubt. The planted bugs are `a-doubt-is-not-logged` and `a-claim-leaves-the-witness-keeper`.
+
+Two other cures were weighed, and not built. A random tag for each start is also in a snapshot from that start. A running hash in every log costs a hash for each record, and a new form of the witness's file.
+
+## What is left
+
+A log of version 1 has no keeper, and 0.2.0 must be able to read it, so the trace still works there. Until version 2 is open, reboot a machine before giving it a volume that has run elsewhere.
+The running hash would mend that too. So would a witness that holds where its log last voted, to compare with `end_at_restart`.
 
 ## Tests
 
-`a_witness_vouches_for_no_log_that_grew_elsewhere`, in [`traps/third_reading.rs`](../../crates/sim/tests/traps/third_reading.rs). The walk in [`traps/histories.rs`](../../crates/sim/tests/traps/histories.rs) reboots to avoid it.
+`a_witness_vouches_for_no_log_that_grew_elsewhere` and `nor_for_one_that_grew_by_claims_of_a_row`, in [`traps/third_reading.rs`](../../crates/sim/tests/traps/third_reading.rs). `nor_does_it_under_version_1` is expected to fail.
+The walk in [`traps/histories.rs`](../../crates/sim/tests/traps/histories.rs) no longer reboots to avoid it.

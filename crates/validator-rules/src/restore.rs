@@ -467,6 +467,9 @@ impl Restore {
         }
         let now = now.typed();
         let begins_recovery = !self.replay.is_trusted();
+        if self.doubt.is_some() {
+            self.replay.log_doubt();
+        }
         let mut safety = self.replay.finish(now.wall);
         self.feed.note_restart(safety.restarted_at());
         match self.doubt {

@@ -5,6 +5,9 @@
 //! and a start under any other takes a new life. That is all that adding, moving or dropping an anchor takes.
 //!
 //! A database can be moved by copying its files, and the row then shows nothing. So its address counts too.
+//!
+//! A witness knows only a length, and an old log can reach that length elsewhere. So the first record that is written without
+//! the witness makes it *lapse* as the keeper: that is a start's doubt, or its claim of a row.
 
 use super::LifeState;
 use crate::{Record, Replay, Safety, anchor::Mark};
@@ -19,6 +22,8 @@ pub(super) enum Keeper {
     Witness,
     /// The row at one address, under one [claim](crate::anchor::Head::claim).
     Row(u64),
+    /// The log has grown without its witness, so nothing can show it whole in this life.
+    Lapsed,
 }
 
 fn hash_of(address: &str) -> u64 {
@@ -51,6 +56,16 @@ impl Safety {
         self.network.genesis().protocol() < Protocol::LINEUPS
     }
 
+    /// No witness may vouch for this life again. Returns whether one could.
+    pub(crate) fn lapse_witness(&mut self) -> bool {
+        let keeper = self.lives.own.state.keeper;
+        let could = keeper == Keeper::Witness || (keeper == Keeper::None && !self.is_upgraded());
+        if could {
+            self.lives.own.state.keeper = Keeper::Lapsed;
+        }
+        could
+    }
+
     /// Whether an earlier life of this log held a row under that `claim`. Such a row says nothing of a later life.
     pub(crate) fn has_left_row(&self, claim: u64) -> bool {
         self.lives.own.state.left_rows.contains(&self.row_of(claim))
@@ -61,6 +76,15 @@ impl Replay {
     /// Says at which `address` this process finds its anchor. That comes before the row is judged.
     pub fn locate_anchor(&mut self, address: &str) {
         self.safety.lives.own.anchors_address = hash_of(address);
+    }
+
+    /// This start will doubt its disk. That is logged before all else, since a crash can keep any part of a write.
+    /// Only [`Self::finish`] may follow.
+    pub fn log_doubt(&mut self) {
+        if self.safety.lapse_witness() {
+            self.safety.note_end_at_restart();
+            self.safety.log_life();
+        }
     }
 
     /// Whether this start has the keeper of its life. A founder that was given no row gets any, if

@@ -11,8 +11,7 @@ const STEPS: usize = 40;
 struct Walk {
     cluster: Cluster,
     dice: Dice,
-    /// Each disk, with the machine on which its log last grew, unless it voted there.
-    snapshots: Vec<(Option<Party>, MemoryDisk)>,
+    snapshots: Vec<MemoryDisk>,
     dumps: Vec<Row>,
     /// The life in which the seat voted for each wallet's payment.
     votes: Vec<Life>,
@@ -27,15 +26,9 @@ impl Walk {
             count - 1 - age
         });
         println!("machine {machine}: act {act}, snapshot {snapshot}, dump {dump}");
-        let (cluster, (from, snapshot)) = (&mut self.cluster, self.snapshots[snapshot].clone());
+        let (cluster, snapshot) = (&mut self.cluster, self.snapshots[snapshot].clone());
         match act {
-            0..=3 => {
-                cluster.roll_back_in_silence(machine, snapshot);
-                // Otherwise it is bug Z4308.
-                if from.is_some_and(|from| from != machine) {
-                    cluster.reboot(machine);
-                }
-            }
+            0..=3 => cluster.roll_back_in_silence(machine, snapshot),
             4 => cluster.wipe(machine),
             5 => cluster.reboot(machine),
             6 => cluster.forget_anchor(machine),
@@ -81,7 +74,7 @@ impl Walk {
         ALL[1..].iter().for_each(|&it| cluster.divert(it, machine));
         joins(cluster, machine);
         cluster.run(100);
-        self.snapshots.push((None, cluster.disk(machine).clone()));
+        self.snapshots.push(cluster.disk(machine).clone());
         cluster.divert(cluster.client(), machine);
         let payment = cluster.founding.transfer(self.votes.len(), 0, 0, 1);
         let batch = cluster.batch_under(cluster.lineup_for(&[0]), &[payment]);
@@ -96,10 +89,7 @@ fn walk(seed: u64) {
     let founding = Founding::new(4, &[100; STEPS], Parameters::default());
     let mut cluster = Cluster::stopped(founding, Conditions::default(), seed);
     cluster.anchor(0);
-    let (snapshots, dumps) = (
-        vec![(None, cluster.disk(0).clone())],
-        vec![cluster.anchor_row(0)],
-    );
+    let (snapshots, dumps) = (vec![cluster.disk(0).clone()], vec![cluster.anchor_row(0)]);
     cluster.loses_finishing = true;
     ALL[1..].iter().for_each(|&id| cluster.start(id));
     let machines = [0, cluster.add_twin(0)];
@@ -124,8 +114,7 @@ fn walk(seed: u64) {
         }
         walk.cluster.crash(machine);
         walk.cluster.run(100);
-        walk.snapshots
-            .push((Some(machine), walk.cluster.disk(machine).clone()));
+        walk.snapshots.push(walk.cluster.disk(machine).clone());
         walk.dumps.push(walk.cluster.anchor_row(0));
     }
 }

@@ -10,6 +10,7 @@ use super::{
 };
 use lantern_protocol::wire::{LifeStage, Request};
 use lantern_sim::{Conditions, MemoryDisk, Party};
+use lantern_validator_rules::anchor::Row;
 
 /// Stops `validator`, and takes a snapshot of its disk.
 fn snapshot(cluster: &mut Cluster, validator: Party) -> MemoryDisk {
@@ -300,11 +301,21 @@ fn a_lost_stores_witness_vouches_for_no_later_life() {
     assert!(!pays_the_rival(&mut cluster, 0), "money was spent twice");
 }
 
-/// Bug Z4308. An old snapshot is started on another machine, where it doubts. That volume is then moved to the first machine.
+/// Bug Z4308.
+#[test]
+fn a_witness_vouches_for_no_log_that_grew_elsewhere() {
+    grow_a_log_elsewhere(of_four());
+}
+
+/// Bug Z4308, before version 2 is open.
 #[test]
 #[should_panic(expected = "money was spent twice")]
-fn a_witness_vouches_for_no_log_that_grew_elsewhere() {
-    let mut cluster = of_four();
+fn nor_does_it_under_version_1() {
+    grow_a_log_elsewhere(upgraded(false));
+}
+
+/// An old snapshot is started on another machine, where it doubts. That volume is then moved to the first machine.
+fn grow_a_log_elsewhere(mut cluster: Cluster) {
     cluster.isolate(2);
     let [old, liars] = [0, LIAR].map(|it| snapshot(&mut cluster, it));
     cluster.corrupt(LIAR, None);
@@ -322,6 +333,41 @@ fn a_witness_vouches_for_no_log_that_grew_elsewhere() {
         cluster.run(100);
     }
     let grown = snapshot(&mut cluster, standby);
+    assert_eq!(grown.end(), length);
+    liar_forgets(&mut cluster, liars);
+    restore(&mut cluster, 0, grown);
+    assert!(!pays_the_rival(&mut cluster, 0), "money was spent twice");
+}
+
+/// Bug Z4308. The other machine has an anchor, and each start there is killed once it has claimed the row.
+#[test]
+fn nor_for_one_that_grew_by_claims_of_a_row() {
+    let mut cluster = of_four();
+    cluster.isolate(2);
+    let [old, liars] = [0, LIAR].map(|it| snapshot(&mut cluster, it));
+    cluster.corrupt(LIAR, None);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    scatter(&mut cluster);
+    assert!(certify(&mut cluster, [(0, 0), (1, 1)], SHOP));
+    let length = snapshot(&mut cluster, 0).end();
+
+    let standby = cluster.add_twin(0);
+    cluster.isolate(standby);
+    cluster.set_up_anchor(0);
+    cluster.forget_anchor(0);
+    cluster.roll_back_in_silence(standby, old);
+    cluster.reboot(standby);
+    for end in cluster.disk(standby).end()..length {
+        cluster.set_anchor_row(0, Row::Empty);
+        cluster.start(standby);
+        assert!(cluster.run_until(1_000, |it| it.disk(standby).end() > end));
+        assert!(!cluster.is_running(standby));
+        cluster.crash(standby);
+        cluster.run(100);
+    }
+    let grown = cluster.disk(standby).clone();
+    assert_eq!(grown.end(), length);
     liar_forgets(&mut cluster, liars);
     restore(&mut cluster, 0, grown);
     assert!(!pays_the_rival(&mut cluster, 0), "money was spent twice");
