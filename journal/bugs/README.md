@@ -924,7 +924,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4303](Z4303-a-copy-of-a-store-that-has-jumped.md) | 2 | A copy that was made during a recovery only steps | Fixed |
 | [Z4304](Z4304-a-row-that-is-taken-again.md) | 2 | A row that was left and taken again no longer proves a disk old | Fixed |
 | [Z4305](Z4305-twins-of-two-seats-outlast-life-0.md) | 2 | Twins from before the switch can outlast every seat's leaving life 0 | Open |
-| [Z4306](Z4306-the-switch-drops-a-word.md) | 3 | A store that slept through the switch forgets its operator's word | Open |
+| [Z4306](Z4306-the-switch-drops-a-word.md) | 3 | A store that slept through the switch forgets its operator's word | Fixed |
 | [Z4307](Z4307-a-founders-row-has-no-address.md) | 3 | A founder takes life 0 from its row at any address | Fixed |
 | [Z4350](Z4350-an-archive-thins-away-receipts.md) | 1 | An archive thins away the receipts that it was missing | Fixed |
 | [Z4351](Z4351-a-shunned-liar-comes-back-as-a-stranger.md) | 1 | A shunned liar stops checkpoints as a stranger | Fixed |

@@ -1,6 +1,6 @@
 # Z4306: A store that slept through the switch forgets its operator's word
 
-> 2027-01-10, `66bc7c88`. Rank 3. **Open.**
+> 2027-01-10, `66bc7c88`. Rank 3. **Fixed.**
 
 ## How it showed
 
@@ -10,6 +10,10 @@ It still doubted, and told the operator to do just that. Payments stayed stopped
 ## The cause
 
 Its log is of version 1, so the first load ignores the word, and overwrites the witness. It then learns the roster, and loads again with nothing kept (`Joining::on_switch`).
+
+## The fix
+
+The process holds the word in memory until it votes, and hands it to the load that follows the switch. The planted bug is `the-switch-drops-a-word`.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Keepers, and leaving life 0 with no pause
 
-> 2027-01-10, `3c6e187c`. **Holds.** Both rules have a model and traps. [A reader](../runs/attacking-lineups.md) then found holes that the models lack. Z4305 and Z4306 are open.
+> 2027-01-10, `3c6e187c`. **Holds.** Both rules have a model and traps. [A reader](../runs/attacking-lineups.md) then found holes that the models lack. Z4305 is open.
 
 [Lineups](lineups.md) are safe only if a life has one history. Two things broke that: [a change of anchor](../bugs/Z4060-a-life-with-two-histories.md), and the twins that an upgraded network may already have in life 0.
 

@@ -479,6 +479,8 @@ impl Restore {
 
         if safety.has_lineups() {
             safety.judge_life(self.is_copy, self.word);
+        } else if self.word == Word::Alone {
+            safety.keep_word(self.word);
         }
         if let Some((time, uptime)) = self.vouched_at {
             let age = (self.steady_from + now.steady.0).saturating_sub(uptime);

@@ -209,6 +209,11 @@ impl Safety {
         }
     }
 
+    /// Holds a `word` that was given to a log of version 1, which may be about to learn that version 2 is open.
+    pub fn keep_word(&mut self, word: Word) {
+        self.lives.own.word = word;
+    }
+
     /// What [`Self::resume_life`] needs.
     pub fn kept_life(&self) -> KeptLife {
         let Own { claim, word, .. } = &self.lives.own;

@@ -228,7 +228,6 @@ fn leaving_life_0_shuts_out_the_twins_of_two_seats() {
 
 /// Bug Z4306. Validator 0 slept through the switch, and validator 3 has since gone dark.
 #[test]
-#[should_panic(expected = "validator 0 joins")]
 fn a_word_outlasts_the_news_that_version_2_is_open() {
     let mut cluster = upgraded(false);
     cluster.crash(0);

@@ -151,7 +151,7 @@ impl Joining {
     pub fn on_switch(&mut self, replica: &Replica, net: &mut Net) {
         if !replica.is_voting() {
             self.has_ended = true;
-            net.reload_at_once(replica);
+            net.reload_and_resume_at_once(replica);
         }
     }
 
