@@ -2044,3 +2044,8 @@ The three tests whose attack was missing have it again: the slow reader holds ba
 ## The walk of operators' acts no longer avoids Z4308
 
 `histories.rs` rebooted a machine that was given a volume from the other. It no longer does, which is stricter. Z4308's trap now also demands that the two logs be of one length.
+
+## A report between two that doubt, under lineups
+
+`a_copys_feed_does_not_stand_for_the_whole_disks_in_a_report_between_two_that_doubt` swapped the disk 3 s into a doubt. Under lineups that doubt now ends after 1.5 s, so the test failed at its own premise, before any attack.
+It now swaps after 1 s there, and also demands that both still doubt, and that the copy has caught up. Version 1 keeps its 3 s. **Nobody else has checked this yet.**
