@@ -2048,4 +2048,4 @@ The three tests whose attack was missing have it again: the slow reader holds ba
 ## A report between two that doubt, under lineups
 
 `a_copys_feed_does_not_stand_for_the_whole_disks_in_a_report_between_two_that_doubt` swapped the disk 3 s into a doubt. Under lineups that doubt now ends after 1.5 s, so the test failed at its own premise, before any attack.
-It now swaps after 1 s there, and also demands that both still doubt, and that the copy has caught up. Version 1 keeps its 3 s. **Nobody else has checked this yet.**
+It now swaps after 1 s there, and also demands that both still doubt, and that the copy has caught up. Version 1 keeps its 3 s. A second model read the change, and took it as no less strict: the wait only sets the scene.
