@@ -933,7 +933,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4354](Z4354-forged-splices-hold-up-an-import.md) | 3 | A forged parcel's splices can hold up an import | Open |
 | [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Open |
 | [Z4330](Z4330-one-unit-puts-every-deposit-in-doubt.md) | 3 | One unit that validators cannot place fails a shop's `/health` for good | Fixed |
-| [Z4331](Z4331-the-labs-senders-keep-the-old-committee.md) | 3 | After a change of keys, the lab's direct senders name the old committee | Open |
+| [Z4331](Z4331-the-labs-senders-keep-the-old-committee.md) | 3 | After a change of keys, the lab's direct senders name the old committee | Fixed |
 | [Z4332](Z4332-a-wiped-indexer-is-slow-to-refill.md) | 3 | A wiped indexer takes two minutes to copy 135,000 transfers | Open |
 | [Z4333](Z4333-payout-requests-wait-out-lossy-links.md) | 3 | Requests for payouts went unanswered while links lost packets | Open |
 | [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Fixed under version 2 |

@@ -1,6 +1,6 @@
 # Z4331: After a change of keys, the lab's direct senders name the old committee
 
-> 2027-01-10, `9c5cc362`. Rank 3. **Open.** It is in the lab, and not in the product.
+> 2027-01-10, `9c5cc362`. Rank 3. **Fixed.** It was in the lab, and not in the product.
 
 **Found by** a model, in [a check of the promises](../runs/checking-9c5cc362.md).
 
@@ -11,7 +11,7 @@
 
 **Cause.** Each `Line` in [`line.rs`](../../crates/lab/src/line.rs) makes its lineups for the committee that it was opened under. So no validator locks what crashed senders and cheats send after the change, and their later payments wait for ever.
 
-**A fix that was tried, and is not committed.** Call `follow(network.rosters().committee())` on the line's maker before each poll for claims, and before it learns any.
+**Fix.** Call `follow(network.rosters().committee())` on the line's maker before each poll for claims, and before it learns any.
 With that, and the same `lantern`, the same command broke no promise: all 44,528 payments were confirmed, and all 472 crashed transfers finished. P7 was not exercised.
 
 **Test.** None but that command.

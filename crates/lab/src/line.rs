@@ -48,8 +48,9 @@ pub fn batch(lines: &[Line], transfers: Vec<SignedTransfer>) -> SignedBatch {
 }
 
 /// Asks for the claims that `maker` lacks, as a gateway does, for as long as the link is held.
-async fn poll_claims(link: Weak<Link>, maker: Arc<Mutex<LineupMaker>>) {
+async fn poll_claims(link: Weak<Link>, maker: Arc<Mutex<LineupMaker>>, network: Network) {
     while let Some(link) = link.upgrade() {
+        lock(&maker).follow(network.rosters().committee());
         let request = Request::Claims(lock(&maker).lineup().clone(), None);
         if link.is_up() && link.version() >= request.version() {
             link.send(Frame::new(&RequestFrame {
@@ -122,6 +123,7 @@ impl Line {
                         reply: Reply::Claims(shown),
                         ..
                     }) => {
+                        lock(&shown_to).follow(network.rosters().committee());
                         if shown.claims.verify(&network).is_ok() {
                             lock(&shown_to).learn(&shown.claims);
                         }
@@ -136,7 +138,11 @@ impl Line {
             },
         );
         let link = Arc::new(link);
-        tokio::spawn(poll_claims(Arc::downgrade(&link), maker.clone()));
+        tokio::spawn(poll_claims(
+            Arc::downgrade(&link),
+            maker.clone(),
+            Network::clone(&folder.network),
+        ));
         Self { link, asks, maker }
     }
 
