@@ -2049,3 +2049,12 @@ The three tests whose attack was missing have it again: the slow reader holds ba
 
 `a_copys_feed_does_not_stand_for_the_whole_disks_in_a_report_between_two_that_doubt` swapped the disk 3 s into a doubt. Under lineups that doubt now ends after 1.5 s, so the test failed at its own premise, before any attack.
 It now swaps after 1 s there, and also demands that both still doubt, and that the copy has caught up. Version 1 keeps its 3 s. A second model read the change, and took it as no less strict: the wait only sets the scene.
+
+## Two set-ups that raced
+
+No second reader has checked these.
+
+| Test | What changed |
+|---|---|
+| `a_shops_refund_reaches_the_customer_…` | It waited for three payments. On PostgreSQL the service's own proof makes four, so it passed only if it looked between two of them: 4 times in 24. It now counts those from others |
+| `freeze`, in `hostile_gateways.rs` | It signed each run just before sending it, and twice on a busy machine validators finished the first run before the last had its rival. It now signs both first. That narrows the race, and does not end it |

@@ -497,20 +497,24 @@ async fn freeze(net: &Net, key: &SecretKey, victim: Address) {
     for validator in net.network().validators() {
         connections.push(net.folder.dialer(validator, None).connect().await.unwrap());
     }
-    for (validator, connection) in connections.iter_mut().enumerate() {
+    // All are signed first, since the first half soon has the others finish its run.
+    let frames = [1, 2].map(|amount| {
         let run = (0..16).map(|sequence| {
             let transfer = Transfer {
                 sender: key.address(),
                 sequence,
                 recipient: victim,
-                amount: 1 + validator as u64 / 2,
+                amount,
                 reference: Default::default(),
             };
             transfer.sign(net.network(), key)
         });
         let batch = SignedBatch::new(now.as_millis() as u64, run.collect()).unwrap();
         let request = Request::Vote(batch);
-        let frame = Frame::new(&RequestFrame { id: 0, request });
+        Frame::new(&RequestFrame { id: 0, request })
+    });
+    for (validator, connection) in connections.iter_mut().enumerate() {
+        let frame = frames[validator / 2].clone();
         connection.writer.write(&[frame]).await.unwrap();
     }
     for connection in &mut connections {

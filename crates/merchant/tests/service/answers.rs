@@ -270,7 +270,13 @@ async fn a_shops_refund_reaches_the_customer_who_paid_through_the_exchange() {
         };
         shop.show(&shop.committee.certify(refund, now()));
     }
-    eventually(async || (shop.count("/v1/payments").await == 3).then_some(())).await;
+    // On PostgreSQL a backup restarts the service, whose proof of its slot is then a payment too.
+    let from_others = async || {
+        let mut all = ids(&shop, "/v1/payments").await;
+        all.retain(|id| !id.starts_with(&me.to_string()));
+        (all.len() == 3).then_some(())
+    };
+    eventually(from_others).await;
     let credited = format!("{seller}-0");
     assert_eq!(ids(&shop, "/v1/payments?customer=ada").await, [&*credited]);
     let is_credit = |event: &&Value| event["body"]["type"] == "deposit.received";
