@@ -6,9 +6,11 @@
 //! This only observes. Validators report their own stages, unsigned, so none of it reaches the gateway's rules.
 
 mod clock;
+mod phases;
 mod profile;
 mod tracer;
 
+pub use phases::{Finished, MeanPhases, Phases};
 pub use profile::{Profile, Totals};
 pub(crate) use tracer::Tracer;
 
@@ -19,8 +21,20 @@ use lantern_protocol::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// The stages that make up one vote's time.
+const VOTE_STAGES: [Stage; 8] = [
+    Stage::RoundTrip,
+    Stage::WayOut,
+    Stage::VerifyWait,
+    Stage::Verify,
+    Stage::RulesWait,
+    Stage::Rules,
+    Stage::Sync,
+    Stage::WayBack,
+];
+
 /// The timing of the payments that one quorum of votes confirmed. A batch usually has one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trace {
     /// Counts from 1 since the gateway started.
     pub number: u64,
@@ -32,6 +46,8 @@ pub struct Trace {
     pub stages_us: BTreeMap<Stage, u64>,
     /// The payments, grouped by why they were in the gateway's queue, and for how long.
     pub queued: Vec<Queued>,
+    /// How far the whole quorum had got by when, if any of it reported its stages.
+    pub phases: Option<Phases>,
 }
 
 /// Some of a trace's payments that were in the queue for about as long as each other.

@@ -20,7 +20,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use history::Histories;
 use lantern_checker::Verdict;
-use lantern_gateway::trace::{Profile, Totals};
+use lantern_gateway::trace::{MeanPhases, Profile, Totals};
 use lantern_protocol::{Millis, ValidatorId, api::Breakdown};
 pub use machines::{MachineFigures, Machines};
 use sdk::SdkFigures;
@@ -80,6 +80,7 @@ pub struct Figures {
     load_cpu_us: f64,
     breakdown: Option<Breakdown>,
     untraced_ms: Option<Untraced>,
+    phases_ms: BTreeMap<&'static str, Option<MeanPhases>>,
     #[serde(flatten)]
     machines: MachineFigures,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -463,6 +464,9 @@ impl Merged {
                 .as_ref()
                 .and_then(|traced| Untraced::new(&total.confirm, traced)),
             breakdown,
+            phases_ms: [("all", 100.0), ("slowest_1", 1.0)]
+                .map(|(cohort, percent)| (cohort, self.profile.phases(percent)))
+                .into(),
             machines: self.machines.between(start, end),
             floor: None,
             p99_over_floor: None,

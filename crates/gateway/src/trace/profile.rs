@@ -1,6 +1,6 @@
 //! Sums traces, so that the slowest payments can be told from the rest without keeping each one.
 
-use super::{Trace, bucket};
+use super::{MeanPhases, Phases, Trace, bucket};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
     ValidatorId,
@@ -109,20 +109,29 @@ impl Totals {
 pub struct Profile {
     /// By the payments' whole time in microseconds, rounded down, and then by their last voter.
     buckets: BTreeMap<u64, BTreeMap<ValidatorId, Totals>>,
+    /// By the same times.
+    phases: BTreeMap<u64, Phases>,
 }
 
 impl Profile {
     /// Adds the payments of `trace`.
     pub fn add(&mut self, trace: &Trace) {
         for group in Totals::groups(trace) {
-            let time = group.stages_us.iter().sum::<f64>() / group.payments;
-            let voters = self.buckets.entry(bucket(time as u64)).or_default();
+            let time = bucket((group.stages_us.iter().sum::<f64>() / group.payments) as u64);
+            if let Some(phases) = &trace.phases {
+                let ours = self.phases.entry(time).or_default();
+                ours.add(phases, group.payments);
+            }
+            let voters = self.buckets.entry(time).or_default();
             voters.entry(trace.last_voter).or_default().add(&group, 1.0);
         }
     }
 
     /// Adds the payments of `other`.
     pub fn merge(&mut self, other: &Self) {
+        for (&time, theirs) in &other.phases {
+            self.phases.entry(time).or_default().add(theirs, 1.0);
+        }
         for (&time, theirs) in &other.buckets {
             let ours = self.buckets.entry(time).or_default();
             for (&voter, totals) in theirs {
@@ -149,6 +158,17 @@ impl Profile {
             slowest_10: self.slowest(payments / 10.0),
             slowest_1: self.slowest(payments / 100.0),
         })
+    }
+
+    /// The phases of the slowest `percent` of its payments, unless it knows of none.
+    pub fn phases(&self, percent: f64) -> Option<MeanPhases> {
+        let all: f64 = self.phases.values().map(|phases| phases.payments).sum();
+        let mut slowest = Phases::default();
+        for phases in self.phases.values().rev() {
+            let lacking = all * percent / 100.0 - slowest.payments;
+            slowest.add(phases, (lacking / phases.payments).clamp(0.0, 1.0));
+        }
+        slowest.mean()
     }
 
     /// The `count` slowest payments. The last bucket that this reaches gives an even share of each of its voters.
@@ -199,6 +219,7 @@ fn the_slowest_payments_name_their_own_cause_however_the_traces_were_split() {
             payments,
             mean_us: 5_000,
         }],
+        phases: Phases::of(vec![[micros as u32, 0, 0, 0, 0, 0, 0, 0]]),
     };
     let mut profile = Profile::default();
     assert_eq!(profile.breakdown(), None);
@@ -224,4 +245,7 @@ fn the_slowest_payments_name_their_own_cause_however_the_traces_were_split() {
         cause_ms: 900.0,
     };
     assert_eq!(breakdown.slowest_1.last_voters, [culprit]);
+
+    let last_vote_ms = |percent| profile.phases(percent).unwrap().voted.last;
+    assert_eq!([100.0, 10.0, 1.0].map(last_vote_ms), [116.0, 260.0, 900.0]);
 }

@@ -5,8 +5,9 @@
 //! it was, nor pass the blame to another.
 
 use super::{
-    Profile, Queued, Totals, Trace, bucket,
+    Phases, Profile, Queued, Totals, Trace, VOTE_STAGES, bucket,
     clock::{Baseline, Delays},
+    phases::VoteStages,
 };
 use lantern_gateway_rules::Quorum;
 use lantern_net::LinkEvent;
@@ -61,19 +62,8 @@ struct Batch {
 struct Arrival {
     at: Instant,
     /// The time in each of [`VOTE_STAGES`], if the validator gave a report that could be true.
-    stages_us: Option<[u32; VOTE_STAGES.len()]>,
+    stages_us: Option<VoteStages>,
 }
-
-const VOTE_STAGES: [Stage; 8] = [
-    Stage::RoundTrip,
-    Stage::WayOut,
-    Stage::VerifyWait,
-    Stage::Verify,
-    Stage::RulesWait,
-    Stage::Rules,
-    Stage::Sync,
-    Stage::WayBack,
-];
 
 /// What is known of the present connection to one validator.
 #[derive(Default)]
@@ -172,9 +162,14 @@ impl Tracer {
 
     /// Makes the trace of a `quorum` whose receipts have just been handed out, at the time of day `wall`.
     pub fn confirmed(&self, now: Instant, wall: Millis, quorum: &Quorum) {
-        let Some((sent, last_voter, arrival)) = self.last_vote(quorum) else {
+        let Some((sent, votes)) = self.votes_of(quorum) else {
             return;
         };
+        let Some(&(last_voter, arrival)) = votes.iter().max_by_key(|(_, vote)| vote.at) else {
+            return;
+        };
+        let reported = votes.iter().filter_map(|(_, vote)| vote.stages_us);
+        let phases = Phases::of(reported.collect());
 
         let mut stages_us: BTreeMap<_, _> = match arrival.stages_us {
             Some(times) => VOTE_STAGES.into_iter().zip(times.map(u64::from)).collect(),
@@ -189,6 +184,7 @@ impl Tracer {
             last_voter,
             stages_us,
             queued: group(&quorum.queued),
+            phases,
         };
         let totals = history.by_voter.entry(last_voter).or_default();
         totals.add(&Totals::of(&trace), 1.0);
@@ -198,16 +194,12 @@ impl Tracer {
         history.traces.push_back((now, Arc::new(trace)));
     }
 
-    /// When the batch was sent, and which of the votes in the receipts came last.
-    fn last_vote(&self, quorum: &Quorum) -> Option<(Instant, ValidatorId, Arrival)> {
+    /// When the batch was sent, and the votes in the receipts.
+    fn votes_of(&self, quorum: &Quorum) -> Option<(Instant, Vec<(ValidatorId, Arrival)>)> {
         let open = self.open.lock();
         let batch = open.batches.get(&quorum.batch)?;
-        let arrivals = quorum
-            .voters
-            .iter()
-            .filter_map(|voter| batch.votes.get_key_value(voter));
-        let (voter, arrival) = arrivals.max_by_key(|(_, arrival)| arrival.at)?;
-        Some((batch.sent, *voter, *arrival))
+        let vote = |voter: &ValidatorId| Some((*voter, *batch.votes.get(voter)?));
+        Some((batch.sent, quorum.voters.iter().filter_map(vote).collect()))
     }
 
     /// The traces that it still has whose numbers are above `after`.
@@ -252,7 +244,7 @@ impl Link {
         sent_us: u64,
         took_us: u64,
         timing: Timing,
-    ) -> Option<[u32; VOTE_STAGES.len()]> {
+    ) -> Option<VoteStages> {
         let inside = [
             timing.verify_wait_us,
             timing.verify_us,
