@@ -42,7 +42,10 @@ enum Command {
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     match args.command {
-        None => Ok(lantern_gateway::run(&args.config).await?),
+        None => {
+            lantern_node::keep_heap_ready();
+            Ok(lantern_gateway::run(&args.config).await?)
+        }
         Some(Command::Key { file, test }) => show_key(&file, test, out),
         Some(Command::Template) => out.template(include_str!("../../../deploy/gateway.toml")),
         Some(Command::Token { name, weight }) => make_token(name, weight, out),

@@ -75,8 +75,7 @@ pub async fn run(RunArgs { args, command }: RunArgs, out: Output) -> anyhow::Res
         }
         Some(Command::DecryptKey { key }) => set_passphrase(&key, None, out),
         None => {
-            // Keep freed memory. Giving it back splits huge pages, and a validator soon needs it again.
-            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+            lantern_node::keep_heap_ready();
             Ok(lantern_node::run(&args.config).await?)
         }
     }
