@@ -26,10 +26,12 @@ pub fn thread_time() -> Duration {
         .expect("a thread's time is not negative")
 }
 
-/// Lowers this thread's priority to `niceness`. Only Linux gives each thread one of its own.
+/// Lowers this thread's priority to `niceness` below the process's. Only Linux gives each thread one of its own.
 pub fn give_way(niceness: i32) {
+    use rustix::process::{getpid, getpriority_process, setpriority_process};
     if cfg!(target_os = "linux") {
-        rustix::process::setpriority_process(None, niceness).ok();
+        let usual = getpriority_process(Some(getpid())).unwrap_or(0);
+        setpriority_process(None, usual + niceness).ok();
     }
 }
 
