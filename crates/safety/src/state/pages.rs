@@ -9,19 +9,12 @@ use lantern_protocol::Account;
 #[derive(Clone, Debug)]
 pub(super) struct Pages {
     /// It never grows beyond its capacity, and is full before there is any other.
-    first: Vec<Line>,
-    later: Vec<Vec<Line>>,
+    first: Vec<Account>,
+    later: Vec<Vec<Account>>,
     len: u32,
     /// How many of the first accounts are in order of address, as those of a checkpoint are.
     sorted: u32,
 }
-
-/// An account, in just one cache line.
-#[derive(Clone, Copy, Debug)]
-#[repr(align(64))]
-struct Line(Account);
-
-const _: () = assert!(size_of::<Line>() == size_of::<Account>());
 
 impl Pages {
     const SIZE: usize = 512;
@@ -45,27 +38,28 @@ impl Pages {
         self.sorted as usize
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = impl Iterator<Item = &Account>> {
-        let pages = std::iter::once(&self.first).chain(&self.later);
-        pages.map(|page| page.iter().map(|line| &line.0))
+    pub fn iter(&self) -> impl Iterator<Item = &[Account]> {
+        std::iter::once(&self.first)
+            .chain(&self.later)
+            .map(Vec::as_slice)
     }
 
     #[inline]
     pub fn get(&self, at: usize) -> Option<&Account> {
         match at.checked_sub(self.first.len()) {
-            None => Some(&self.first[at].0),
-            Some(at) => Some(&self.later.get(at / Self::SIZE)?.get(at % Self::SIZE)?.0),
+            None => Some(&self.first[at]),
+            Some(at) => self.later.get(at / Self::SIZE)?.get(at % Self::SIZE),
         }
     }
 
     #[inline]
     pub fn get_mut(&mut self, at: usize) -> Option<&mut Account> {
         match at.checked_sub(self.first.len()) {
-            None => Some(&mut self.first[at].0),
-            Some(at) => {
-                let page = self.later.get_mut(at / Self::SIZE)?;
-                Some(&mut page.get_mut(at % Self::SIZE)?.0)
-            }
+            None => Some(&mut self.first[at]),
+            Some(at) => self
+                .later
+                .get_mut(at / Self::SIZE)?
+                .get_mut(at % Self::SIZE),
         }
     }
 
@@ -76,7 +70,6 @@ impl Pages {
         }
         self.len += 1;
 
-        let account = Line(account);
         if self.later.is_empty() && self.first.len() < self.first.capacity() {
             return self.first.push(account);
         }

@@ -58,5 +58,9 @@ pub(super) fn prefetch_accounts(ledger: &Ledger, wanted: &[(&Address, Row)]) {
     for &(index, hash) in &searches {
         index.prefetch(hash);
     }
-    accounts.iter().for_each(|&account| prefetch(account));
+    for account in &accounts {
+        // An account may lie across two cache lines.
+        prefetch(&account.debited);
+        prefetch(&account.address.0[31]);
+    }
 }

@@ -52,11 +52,9 @@ impl<T> Table<T> {
         (self.buckets.iter()).flat_map(|bucket| bucket.items.iter().flatten())
     }
 
-    /// Up to a tenth of searches go on to a second bucket, and to wait for that would cost as much as all the others do.
     #[inline]
     pub fn prefetch(&self, hash: u64) {
         prefetch_index(&self.buckets, self.home(hash as u32));
-        prefetch_index(&self.buckets, self.home((hash as u32).wrapping_add(1)));
     }
 
     /// The item that has `hash`, and `is_wanted`.
@@ -98,9 +96,8 @@ impl<T> Table<T> {
 
     #[inline]
     pub fn remove(&mut self, Place { bucket, cell }: Place) {
-        let item = &mut self.buckets[bucket].items[cell];
+        let item = self.buckets[bucket].items[cell].take();
         assert!(item.is_some(), "a place holds an item");
-        *item = None;
         self.len -= 1;
 
         let search = self.search(self.buckets[bucket].hashes[cell]);
