@@ -26,14 +26,36 @@ pub fn thread_time() -> Duration {
         .expect("a thread's time is not negative")
 }
 
-/// Lowers this thread's priority to `niceness` below the process's. Only Linux gives each thread one of its own.
+/// Sets the priority of this thread, and of those that it starts, to `niceness` below the process's. Only Linux gives each
+/// thread one of its own.
+///
+/// Niceness only shares out time. A thread that wakes on a busy core still waits up to 4 ms for the other's slice to end, and a
+/// vote wakes a thread a dozen times. From Linux 6.12 on, it goes ahead at once if its own slice is the shorter. So the nicer a
+/// thread is, the longer is the slice that it asks for.
+#[cfg(target_os = "linux")]
 pub fn give_way(niceness: i32) {
-    use rustix::process::{getpid, getpriority_process, setpriority_process};
-    if cfg!(target_os = "linux") {
-        let usual = getpriority_process(Some(getpid())).unwrap_or(0);
-        setpriority_process(None, usual + niceness).ok();
+    use rustix::process::{getpid, getpriority_process};
+    let usual = getpriority_process(Some(getpid())).unwrap_or(0);
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: usual + niceness,
+        sched_priority: 0,
+        sched_runtime: 200_000 * (1 + u64::from(niceness.unsigned_abs())),
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: The kernel only reads `attributes`, which states its own size. If it refuses, nothing changes.
+    #[expect(unsafe_code, reason = "no library that we use has this call")]
+    unsafe {
+        libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
     }
 }
+
+/// Does nothing, since threads have no priorities of their own.
+#[cfg(not(target_os = "linux"))]
+pub fn give_way(_niceness: i32) {}
 
 /// Claims a port without listening yet, even if the connections of an earlier process still linger on it.
 pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
