@@ -1,0 +1,57 @@
+//! The few instructions that all the arithmetic is written in.
+//!
+//! The processor's are in `avx512.rs`. The tests run the same arithmetic on another kind, which follows the range of every
+//! word, and so shows that no input can overflow one.
+
+/// Bit `n` stands for lane `n`.
+pub type Mask = u8;
+
+/// How many lanes there are.
+pub const LANES: usize = 8;
+
+/// Eight 64-bit words. No result may wrap.
+pub trait Lanes: Copy {
+    /// Runs `work` as a function of its own, in which these instructions can be inlined.
+    fn enable<R>(work: impl FnOnce() -> R) -> R;
+
+    fn splat(word: u64) -> Self;
+    fn from_words(words: [u64; LANES]) -> Self;
+    /// That lane's word, in every lane.
+    fn broadcast(&self, lane: usize) -> Self;
+
+    /// Reads four words for each lane.
+    fn gather(rows: [&[u64; 4]; LANES]) -> [Self; 4];
+    /// The inverse of [`Self::gather`].
+    fn to_rows(columns: [Self; 4]) -> [[u64; 4]; LANES];
+    /// A hint that `row` will soon be read.
+    fn prefetch(row: &[u64; 4]);
+
+    fn add(self, other: Self) -> Self;
+    fn sub(self, other: Self) -> Self;
+    fn times_19(self) -> Self;
+    /// The low 51 bits, and the rest.
+    fn split(self) -> (Self, Self);
+    /// Adds the low 52 bits of `a * b`. Both must be below 2^52.
+    fn add_low(self, a: Self, b: Self) -> Self;
+    /// Adds the high 52 bits of `a * b`. Both must be below 2^52.
+    fn add_high(self, a: Self, b: Self) -> Self;
+
+    /// The lanes in which any of `bits` is set.
+    fn has_any(self, bits: u64) -> Mask;
+    /// `self`, but `other` in the lanes of `mask`.
+    fn or_where(self, mask: Mask, other: Self) -> Self;
+
+    /// States that every lane is below `2^bits`, and that nothing more may be assumed of it.
+    #[inline(always)]
+    fn bounded(self, _bits: u32) -> Self {
+        self
+    }
+}
+
+/// `[f(0), f(1), ...]`, written out. A closure would be compiled without the processor's features.
+macro_rules! unrolled {
+    ($index:ident in $($at:literal)* => $each:expr) => {
+        [$({ let $index: usize = $at; $each }),*]
+    };
+}
+pub(crate) use unrolled;
