@@ -178,7 +178,8 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Short receipts](decisions/short-receipts.md) | BLS shares on demand, only for what has settled, with keys that nobody has agreed on. | Holds |
 | [Pulses](decisions/pulses.md) | How a wallet finds a near gateway, and tells a failed one from a slow network. | Holds |
 | [The wallet's own time](decisions/the-wallets-own-time.md) | The platform checks signatures first, and the read comes before the payer confirms. | Holds |
-| [Safe defaults](decisions/safe-defaults.md) | A setting that is left out never chooses the unsafe way. Vouches and the alpha verifier are off. | Holds |
+| [Safe defaults](decisions/safe-defaults.md) | A setting that is left out never chooses the unsafe way. Vouches are off. | Holds |
+| [Our own verifier](decisions/own-verifier.md) | A guarded kernel for AVX-512 IFMA checks signatures by default. | Holds |
 | [An emulated wide area](decisions/an-emulated-wide-area.md) | The lab delays and loses real packets, and times real SDK wallets and merchants. | Holds |
 | [The shop's last wrong answers](decisions/the-shops-last-wrong-answers.md) | A real network needs the send log in a table. The shop says when it does not know. | Holds |
 

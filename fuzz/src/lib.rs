@@ -14,6 +14,7 @@ mod log;
 mod proofs;
 mod samples;
 mod settings;
+mod signatures;
 mod validator;
 
 pub use decoders::{answer, ask, chunk, json, link, record, stream, text};
@@ -21,7 +22,7 @@ pub use files::{holders, parcel, table};
 pub use settings::{key_file, settings};
 pub use {
     compact::compact, datagrams::datagrams, frames::frames, log::log, proofs::proofs,
-    validator::validator,
+    signatures::signatures, validator::validator,
 };
 
 /// A target, with well-formed inputs to start from.
@@ -35,7 +36,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 20] = [
     Target {
         name: "datagrams",
         run: datagrams,
@@ -130,6 +131,11 @@ pub const TARGETS: [Target; 19] = [
         name: "key_file",
         run: key_file,
         seeds: settings::key_files,
+    },
+    Target {
+        name: "signatures",
+        run: signatures,
+        seeds: signatures::seeds,
     },
 ];
 

@@ -13,7 +13,7 @@ A model found it, as a reviewer of `806db036`.
 | Z3304 | Clients sent a token over `http://` to any host | Rust, TypeScript and Python refuse, but for loopback |
 | Z3305 | `verify` called a test network's receipt valid, with no word more | It says so, in prose and JSON |
 | Z3306 | A shop's one key could pay out everything | A start needs `per_day`, and `init` writes 0 |
-| Z3311 | Validators used the alpha verifier where it was quicker | Only if asked |
+| Z3311 | Validators used the alpha verifier where it was quicker | `lantern` [no longer links it](../decisions/own-verifier.md) |
 | Z3312 | `public_url` was `http://`, so behind a proxy the cookie lacked `Secure` | It must be `https://`, or `http://localhost` |
 | Z3313 | A gateway kept no evidence | It has a folder |
 | Z3315 | Listing a gateway took its vouches | That is `vouches_from` |

@@ -1,6 +1,6 @@
 # Safe defaults
 
-> 2027-01-09, `806db036`. **Holds.**
+> 2027-01-09, `806db036`. **Holds,** but [the verifier](own-verifier.md) has since been replaced.
 
 ## The problem
 

@@ -147,17 +147,24 @@ fn the_sdk_links_no_server_and_no_alpha_cryptography() {
         "lantern-gateway",
         "lantern-http",
         "axum",
+        "commonware-cryptography",
         "commonware-cryptography-curve25519",
     ];
     assert_does_without("lantern-client", &unwanted);
 }
 
-/// The fast verifier compiles its AVX-512 code only with `std`, and would silently be three times slower without.
+/// Bug Z3311.
 #[test]
-fn the_binary_keeps_the_verifiers_avx_512_code() {
-    let verifier = "commonware-cryptography-curve25519";
+fn the_binary_links_no_alpha_curve() {
+    assert_does_without("lantern-cli", &["commonware-cryptography-curve25519"]);
+}
+
+/// The library for hashes finds its AVX-512 code only with `std`, and would silently be slower without.
+#[test]
+fn the_binary_keeps_the_hashes_avx_512_code() {
+    let hashes = "commonware-cryptography";
     let tree = cargo(&format!(
-        "tree -p lantern-cli -e normal -i {verifier} --depth 0 --format {{f}}"
+        "tree -p lantern-cli -e normal -i {hashes} --depth 0 --format {{f}}"
     ));
     assert!(
         tree.trim().split(',').any(|feature| feature == "std"),

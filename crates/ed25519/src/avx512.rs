@@ -1,8 +1,8 @@
 //! [`Lanes`] on a processor with AVX-512 IFMA. This file has all of the crate's `unsafe`.
 //!
 //! Every block here is sound for two reasons.
-//! - The instructions exist. [`Zmm`] is private, and is used only by [`Ifma::holds`]. Only [`Ifma::detect`] makes an [`Ifma`].
-//! - No pointer is read or written. Words move by `transmute`, between plain integers and vectors of one size.
+//! - The instructions exist. [`Zmm`] is private, and is used only by the methods of [`Ifma`]. Only [`Ifma::detect`] makes one.
+//! - Its two pointers come from references to whole vectors, and its one `transmute` is between plain integers of one size.
 #![expect(unsafe_code)]
 
 use crate::{
@@ -42,29 +42,20 @@ impl Ifma {
 #[derive(Clone, Copy)]
 struct Zmm(__m512i);
 
+/// Runs `tests::field` on the processor's own lanes.
+#[cfg(test)]
+impl Ifma {
+    pub fn check_field(self) {
+        crate::tests::field::check::<Zmm>();
+    }
+}
+
 #[inline(never)]
 #[target_feature(enable = "avx512f,avx512dq,avx512vl,avx512ifma,bmi2")]
 fn with_features<R>(work: impl FnOnce() -> R) -> R {
     // This aligns the stack. Otherwise each register that is spilt may straddle two cache lines.
     std::hint::black_box(&mut Zmm::splat(0));
     work()
-}
-
-/// Transposes the 4 × 4 words in each half of `rows`.
-#[inline(always)]
-fn transpose([a, b, c, d]: [__m512i; 4]) -> [__m512i; 4] {
-    unsafe {
-        let first = _mm512_setr_epi64(0, 1, 8, 9, 4, 5, 12, 13);
-        let second = _mm512_setr_epi64(2, 3, 10, 11, 6, 7, 14, 15);
-        let even = (_mm512_unpacklo_epi64(a, b), _mm512_unpacklo_epi64(c, d));
-        let odd = (_mm512_unpackhi_epi64(a, b), _mm512_unpackhi_epi64(c, d));
-        [
-            _mm512_permutex2var_epi64(even.0, first, even.1),
-            _mm512_permutex2var_epi64(odd.0, first, odd.1),
-            _mm512_permutex2var_epi64(even.0, second, even.1),
-            _mm512_permutex2var_epi64(odd.0, second, odd.1),
-        ]
-    }
 }
 
 impl Lanes for Zmm {
@@ -84,35 +75,38 @@ impl Lanes for Zmm {
     }
 
     #[inline(always)]
-    fn broadcast(&self, lane: usize) -> Self {
-        Self::splat(unsafe { transmute::<&__m512i, &[u64; LANES]>(&self.0) }[lane])
+    fn transpose(vectors: &[Self; LANES]) -> [Self; LANES] {
+        // Each round takes the even parts of each pair of vectors, and then the odd ones.
+        macro_rules! round {
+            ($from:expr, $even:expr, $odd:expr) => {
+                unrolled!(n in 0 1 2 3 4 5 6 7 => {
+                    let (a, b) = ($from[2 * (n % 4)].0, $from[2 * (n % 4) + 1].0);
+                    Self(unsafe { if n < 4 { $even(a, b) } else { $odd(a, b) } })
+                })
+            };
+        }
+        let v = round!(vectors, _mm512_unpacklo_epi64, _mm512_unpackhi_epi64);
+        let v = round!(
+            v,
+            _mm512_shuffle_i64x2::<0x88>,
+            _mm512_shuffle_i64x2::<0xdd>
+        );
+        round!(
+            v,
+            _mm512_shuffle_i64x2::<0x88>,
+            _mm512_shuffle_i64x2::<0xdd>
+        )
     }
 
     #[inline(always)]
-    fn gather(rows: [&[u64; 4]; LANES]) -> [Self; 4] {
-        let pairs = unrolled!(n in 0 1 2 3 => unsafe {
-            let low = transmute::<[u64; 4], __m256i>(*rows[n]);
-            let high = transmute::<[u64; 4], __m256i>(*rows[n + 4]);
-            _mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high)
-        });
-        let columns = transpose(pairs);
-        unrolled!(n in 0 1 2 3 => Self(columns[n]))
+    fn swap_lanes(self, apart: u64) -> Self {
+        let from = Self::from_words(unrolled!(n in 0 1 2 3 4 5 6 7 => n as u64 ^ apart));
+        Self(unsafe { _mm512_permutexvar_epi64(from.0, self.0) })
     }
 
     #[inline(always)]
-    fn to_rows(columns: [Self; 4]) -> [[u64; 4]; LANES] {
-        let pairs = transpose(unrolled!(n in 0 1 2 3 => columns[n].0));
-        unrolled!(n in 0 1 2 3 4 5 6 7 => unsafe {
-            transmute::<__m256i, [u64; 4]>(match n {
-                ..4 => _mm512_castsi512_si256(pairs[n % 4]),
-                _ => _mm512_extracti64x4_epi64::<1>(pairs[n % 4]),
-            })
-        })
-    }
-
-    #[inline(always)]
-    fn prefetch(row: &[u64; 4]) {
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(row.as_ptr().cast()) }
+    fn prefetch(&self) {
+        unsafe { _mm_prefetch::<_MM_HINT_T0>((&raw const self.0).cast()) }
     }
 
     #[inline(always)]
@@ -154,5 +148,10 @@ impl Lanes for Zmm {
     #[inline(always)]
     fn or_where(self, mask: Mask, other: Self) -> Self {
         Self(unsafe { _mm512_mask_blend_epi64(mask, self.0, other.0) })
+    }
+
+    #[inline(always)]
+    fn set_where(&mut self, mask: Mask, other: Self) {
+        unsafe { _mm512_mask_store_epi64((&raw mut self.0).cast(), mask, other.0) }
     }
 }

@@ -8,9 +8,9 @@ use crate::{
     Claim,
     decode::{CHAINS, decode},
     lanes::{LANES, Lanes},
-    point::{Addend, Stored},
-    scalar::{Scalar, Weight},
-    sum::{Halves, has_small_order},
+    point::Affine,
+    scalar::{Products, Scalar},
+    sum::{Halves, Sum},
     windows::Layout,
 };
 use commonware_cryptography::{Hasher as _, Sha512};
@@ -25,13 +25,13 @@ const MINUS_BASE: [u8; 32] = {
     bytes
 };
 
-/// Memory that a thread keeps, since fresh pages would cost more than a tenth of the work. Nothing in it outlives a check.
+/// Memory that a thread keeps, so that a check touches no fresh pages. A check reads nothing in it that it has not written.
 pub struct Scratch<L> {
     terms: Terms,
     /// The low and the high halves of the multipliers, in the order of the points: -B, each key, and then each R.
     halves: [Vec<u128>; 2],
-    points: Vec<Addend<L>>,
-    buckets: Vec<Stored>,
+    points: Vec<Affine<L>>,
+    sum: Sum<L>,
 }
 
 impl<L> Default for Scratch<L> {
@@ -40,7 +40,7 @@ impl<L> Default for Scratch<L> {
             terms: Terms::default(),
             halves: Default::default(),
             points: Vec::new(),
-            buckets: Vec::new(),
+            sum: Sum::default(),
         }
     }
 }
@@ -54,13 +54,25 @@ struct Terms {
     /// For each claim, where its key is.
     signers: Vec<usize>,
     /// The sum of zs for -B, and of zh for each key.
-    multipliers: Vec<Scalar>,
-    /// What is being hashed.
-    texts: [Vec<u8>; LANES],
+    multipliers: Vec<Products>,
 }
+
+/// The most claims in one equation. More would cost no less each, and a thread would keep more than its 2 MB.
+pub const MOST: usize = 4096;
 
 /// Whether all of `claims` hold. Only tests choose a `layout`.
 pub fn holds<L: Lanes>(
+    scratch: &mut Scratch<L>,
+    claims: &[Claim<'_>],
+    layout: Option<Layout>,
+    random: &mut dyn CryptoRng,
+) -> bool {
+    let equal_parts = claims.len().div_ceil(MOST).max(1);
+    let mut parts = claims.chunks(claims.len().div_ceil(equal_parts).max(1));
+    parts.all(|part| equation_holds(scratch, part, layout, random))
+}
+
+fn equation_holds<L: Lanes>(
     scratch: &mut Scratch<L>,
     claims: &[Claim<'_>],
     layout: Option<Layout>,
@@ -70,7 +82,7 @@ pub fn holds<L: Lanes>(
         terms,
         halves: [low, high],
         points,
-        buckets,
+        sum,
     } = scratch;
     terms.list_keys(claims, random);
     let long = terms.encodings.len();
@@ -82,10 +94,7 @@ pub fn holds<L: Lanes>(
     low.resize(long, 0);
     low.extend(claims.iter().map(|_| random.random::<u128>()));
     let bias = [low_layout.bias(), high_layout.bias()];
-    if !L::enable(
-        #[inline(always)]
-        || terms.weigh(claims, &low[long..], bias[0]),
-    ) {
+    if !terms.weigh(claims, &low[long..], bias[0]) {
         return false;
     }
     high.clear();
@@ -103,7 +112,7 @@ pub fn holds<L: Lanes>(
     let mut chunks = encodings.as_chunks().0.as_chunks().0.iter();
     let halves = |layout, biased| Halves { layout, biased };
     let (low, high) = (halves(low_layout, low), halves(high_layout, high));
-    chunks.all(|chunk| decode(chunk, points)) && has_small_order(points, low, high, buckets)
+    chunks.all(|chunk| decode(chunk, points)) && sum.has_small_order(points, low, high)
 }
 
 impl Terms {
@@ -133,19 +142,20 @@ impl Terms {
     }
 
     /// Works out the multipliers. Returns whether every s is below the order.
-    #[inline(always)]
     fn weigh(&mut self, claims: &[Claim<'_>], weights: &[u128], bias: u128) -> bool {
         self.multipliers.clear();
-        self.multipliers.resize(self.encodings.len(), Scalar::ZERO);
+        self.multipliers
+            .resize(self.encodings.len(), Products::NONE);
+        let mut texts: [Vec<u8>; LANES] = std::array::from_fn(|_| Vec::with_capacity(256));
         let mut terms = weights.iter().zip(&self.signers);
         for claims in claims.chunks(LANES) {
-            for (text, claim) in self.texts.iter_mut().zip(claims) {
+            for (text, claim) in texts.iter_mut().zip(claims) {
                 text.clear();
                 text.extend_from_slice(claim.r());
                 text.extend_from_slice(claim.key);
                 claim.write_signed(text);
             }
-            let hashes = Sha512::hash_many(&self.texts[..claims.len()], &Sequential);
+            let hashes = Sha512::hash_many(&texts[..claims.len()], &Sequential);
             assert_eq!(hashes.len(), claims.len());
 
             for (claim, hash) in claims.iter().zip(hashes) {
@@ -153,9 +163,9 @@ impl Terms {
                     return false;
                 };
                 let (&bits, &signer) = terms.next().expect("each claim has one");
-                let z = Weight::new(bits, bias);
-                self.multipliers[0].add_product(z, s);
-                self.multipliers[signer].add_product(z, Scalar::reduced(&hash.0));
+                let z = Scalar::difference(bits, bias);
+                self.multipliers[0].add(z, s);
+                self.multipliers[signer].add(z, Scalar::reduced(&hash.0));
             }
         }
         true

@@ -6,16 +6,16 @@
 use crate::{
     field::Tight,
     lanes::{LANES, Lanes, Mask, unrolled},
-    point::{Addend, D},
+    point::{Affine, D},
 };
 
 /// How many vectors are decoded side by side.
-pub const CHAINS: usize = 3;
+pub const CHAINS: usize = 2;
 
 type Chains<L> = [Tight<L>; CHAINS];
 
 macro_rules! chains {
-    ($n:ident => $each:expr) => { unrolled!($n in 0 1 2 => $each) };
+    ($n:ident => $each:expr) => { unrolled!($n in 0 1 => $each) };
 }
 
 /// A square root of -1.
@@ -30,7 +30,7 @@ const I: [u64; 5] = [
 /// Appends the points to `points`, and returns whether all are on the curve.
 pub fn decode<L: Lanes>(
     encodings: &[[[u8; 32]; LANES]; CHAINS],
-    points: &mut Vec<Addend<L>>,
+    points: &mut Vec<Affine<L>>,
 ) -> bool {
     L::enable(
         #[inline(always)]
@@ -52,7 +52,7 @@ pub fn decode<L: Lanes>(
                 on_curve &= is_right | u_if_right[n].plus(u[n]).is_zero();
                 let x = root[n].or_where(!is_right, root[n].times(Tight::constant(I)).carried());
                 let x = x.or_where(x.is_odd() ^ signs(&encodings[n]), x.negated());
-                points.push(Addend::affine(x, y[n]));
+                points.extend_from_slice(&Affine::of_lanes(x, y[n]));
             }
             on_curve == Mask::MAX
         },

@@ -49,10 +49,16 @@ impl<L: Lanes, const BITS: u32> Element<L, BITS> {
         Self::constant([1, 0, 0, 0, 0])
     }
 
-    /// That lane's element, in every lane.
+    /// Lane `n` gets the element of lane `n ^ apart`.
     #[inline(always)]
-    pub fn broadcast(&self, lane: usize) -> Self {
-        Self::from_limbs(limbs!(n => self.0[n].broadcast(lane)))
+    pub fn swap_lanes(self, apart: u64) -> Self {
+        Self::from_limbs(limbs!(n => self.0[n].swap_lanes(apart)))
+    }
+
+    /// Takes `other` in the lanes of `mask`.
+    #[inline(always)]
+    pub fn set_where(&mut self, mask: Mask, other: Self) {
+        limbs!(n => self.0[n].set_where(mask, other.0[n]));
     }
 
     /// `self`, but `other` in the lanes of `mask`.
@@ -178,6 +184,6 @@ fn carry<L: Lanes>(limbs: [L; 5]) -> Tight<L> {
     let parts = limbs!(n => limbs[n].split());
     Element::from_limbs(limbs!(n => match n.checked_sub(1) {
         Some(below) => parts[n].0.add(parts[below].1),
-        None => parts[0].0.add_low(parts[4].1, L::splat(19)),
+        None => parts[0].0.add_product(parts[4].1, L::splat(19)),
     }))
 }

@@ -16,15 +16,12 @@ pub trait Lanes: Copy {
 
     fn splat(word: u64) -> Self;
     fn from_words(words: [u64; LANES]) -> Self;
-    /// That lane's word, in every lane.
-    fn broadcast(&self, lane: usize) -> Self;
-
-    /// Reads four words for each lane.
-    fn gather(rows: [&[u64; 4]; LANES]) -> [Self; 4];
-    /// The inverse of [`Self::gather`].
-    fn to_rows(columns: [Self; 4]) -> [[u64; 4]; LANES];
-    /// A hint that `row` will soon be read.
-    fn prefetch(row: &[u64; 4]);
+    /// Word `i` of vector `j` becomes word `j` of vector `i`.
+    fn transpose(vectors: &[Self; LANES]) -> [Self; LANES];
+    /// Lane `n` gets the word of lane `n ^ apart`.
+    fn swap_lanes(self, apart: u64) -> Self;
+    /// A hint that it will soon be read.
+    fn prefetch(&self);
 
     fn add(self, other: Self) -> Self;
     fn sub(self, other: Self) -> Self;
@@ -35,11 +32,18 @@ pub trait Lanes: Copy {
     fn add_low(self, a: Self, b: Self) -> Self;
     /// Adds the high 52 bits of `a * b`. Both must be below 2^52.
     fn add_high(self, a: Self, b: Self) -> Self;
+    /// Adds `a * b`, which must be below 2^52.
+    #[inline(always)]
+    fn add_product(self, a: Self, b: Self) -> Self {
+        self.add_low(a, b)
+    }
 
     /// The lanes in which any of `bits` is set.
     fn has_any(self, bits: u64) -> Mask;
     /// `self`, but `other` in the lanes of `mask`.
     fn or_where(self, mask: Mask, other: Self) -> Self;
+    /// The same, in place.
+    fn set_where(&mut self, mask: Mask, other: Self);
 
     /// States that every lane is below `2^bits`, and that nothing more may be assumed of it.
     #[inline(always)]

@@ -1,39 +1,132 @@
-//! x
+//! Checks Ed25519 signatures in batches, under the rules of ZIP-215, with AVX-512 IFMA. It sees only public data.
+//!
+//! A fault here would be common to every validator, so nothing uses the [`Kernel`] but through [`verify`], which guards it.
+//! `journal/decisions/own-verifier.md` has the measurements, and what else was tried.
+//!
+//! To review it, read downwards:
+//!
+//! | File | What it does | What checks it |
+//! |---|---|---|
+//! | `guard` | Tests the kernel at each start, and has a library confirm each refusal | Its tests, on faulty kernels |
+//! | `batch`, `scalar` | The equation. Its hashes and scalars are libraries' | The fuzz target `signatures`, against two libraries |
+//! | `sum`, `plan`, `windows` | A sum of multiples of points | The same, and `tests` |
+//! | `decode`, `point` | The curve | The same |
+//! | `field` | Integers modulo 2^255 - 19 | Types and `tests::ranges` for its bounds, and a library for its values |
+//! | `lanes`, `avx512` | The instructions, and all the `unsafe` | `tests`, which also runs all the above without them |
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+
+#[cfg(target_arch = "x86_64")]
 mod avx512;
 mod batch;
 mod decode;
 mod field;
+mod guard;
 mod lanes;
+mod plan;
 mod point;
 mod scalar;
+mod self_test;
 mod sum;
+#[cfg(test)]
+mod tests;
 mod windows;
-/// x
+
+use guard::Guard;
+use rand::CryptoRng;
+use std::sync::LazyLock;
+use windows::Layout;
+
+/// The claim that `key` signed the length of `domain` as one byte, then `domain`, and then `message`.
 #[derive(Clone, Copy, Debug)]
 pub struct Claim<'a> {
-    /// x
+    /// Who is said to have signed.
     pub key: &'a [u8; 32],
-    /// x
-    pub signature: &'a [u8; 64],
-    /// x
+    /// What the signature is for, in fewer than 256 bytes.
     pub domain: &'a [u8],
-    /// x
+    /// What was signed.
     pub message: &'a [u8],
+    /// R, and then s.
+    pub signature: &'a [u8; 64],
 }
+
 impl Claim<'_> {
     fn r(&self) -> &[u8; 32] {
         &self.signature.as_chunks().0[0]
     }
+
     fn s(&self) -> &[u8; 32] {
         &self.signature.as_chunks().0[1]
     }
-    fn write_signed(&self, text: &mut Vec<u8>) {
-        text.push(self.domain.len() as u8);
+
+    /// Appends the bytes that are signed.
+    pub fn write_signed(&self, text: &mut Vec<u8>) {
+        text.push(u8::try_from(self.domain.len()).expect("every domain is a short constant"));
         text.extend_from_slice(self.domain);
         text.extend_from_slice(self.message);
     }
 }
-/// x
-pub fn holds(c: &[Claim<'_>], r: &mut dyn rand::CryptoRng) -> bool {
-    avx512::Ifma::detect().unwrap().holds(c, None, r)
+
+static GUARD: LazyLock<Option<Guard<Kernel>>> = LazyLock::new(|| Kernel::detect().map(Guard::new));
+
+/// Whether every one of `claims` holds. It is `None` if the kernel [is not in use](is_in_use), and a library must then say.
+///
+/// Nobody may be able to guess what `random` gives.
+pub fn verify(claims: &[Claim<'_>], random: &mut dyn CryptoRng) -> Option<bool> {
+    GUARD.as_ref()?.verify(claims, random)
+}
+
+/// Whether this processor can run the kernel, it has passed its self-test, and no library has contradicted it since.
+pub fn is_in_use() -> bool {
+    GUARD.as_ref().is_some_and(Guard::is_trusted)
+}
+
+/// The arithmetic alone, with no guard, for tests and benchmarks.
+#[derive(Clone, Copy, Debug)]
+pub struct Kernel(Instructions);
+
+#[cfg(target_arch = "x86_64")]
+type Instructions = avx512::Ifma;
+#[cfg(not(target_arch = "x86_64"))]
+type Instructions = std::convert::Infallible;
+
+impl Kernel {
+    /// Nothing, unless the processor has the instructions. `scripts/build-without-ifma` builds it to find none.
+    pub fn detect() -> Option<Self> {
+        #[cfg(target_arch = "x86_64")]
+        if option_env!("LANTERN_WITHOUT_IFMA").is_none() {
+            return avx512::Ifma::detect().map(Self);
+        }
+        None
+    }
+
+    /// Whether every one of `claims` holds.
+    pub fn holds(&self, claims: &[Claim<'_>], random: &mut dyn CryptoRng) -> bool {
+        self.check(claims, None, random)
+    }
+}
+
+/// What the guard needs of a kernel.
+trait Check {
+    /// Whether every one of `claims` holds. Only tests choose a `layout`.
+    fn check(
+        &self,
+        claims: &[Claim<'_>],
+        layout: Option<Layout>,
+        random: &mut dyn CryptoRng,
+    ) -> bool;
+}
+
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+impl Check for Kernel {
+    fn check(
+        &self,
+        claims: &[Claim<'_>],
+        layout: Option<Layout>,
+        random: &mut dyn CryptoRng,
+    ) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        return self.0.holds(claims, layout, random);
+        #[cfg(not(target_arch = "x86_64"))]
+        match self.0 {}
+    }
 }

@@ -30,38 +30,40 @@ pub struct Point<L> {
     t: Tight<L>,
 }
 
-/// Y + X, Y - X and 2dT: what an addition needs of its second point, apart from Z.
+/// One point, as the limbs of y + x, y - x and 2dxy, in two cache lines.
 #[derive(Clone, Copy)]
-pub struct Addend<L> {
-    sum: Tight<L>,
-    difference: Tight<L>,
-    product: Tight<L>,
-}
+pub struct Affine<L>([L; 2]);
 
-/// One lane of a [`Point`], in memory. Row `n` has limb `n` of X, Y, Z and T.
-#[derive(Clone, Copy)]
-#[repr(align(32))]
-pub struct Stored([[u64; 4]; 5]);
-
-impl Stored {
-    pub const IDENTITY: Self = Self([[0, 1, 1, 0], [0; 4], [0; 4], [0; 4], [0; 4]]);
-
-    /// Fetches the three cache lines that it lies in.
+impl<L: Lanes> Affine<L> {
+    /// The point in each lane.
     #[inline(always)]
-    pub fn prefetch<L: Lanes>(&self) {
-        unrolled!(row in 0 2 4 => L::prefetch(&self.0[row]));
+    pub fn of_lanes(x: Tight<L>, y: Tight<L>) -> [Self; LANES] {
+        let [s0, s1, s2, s3, s4] = y.plus(x).limbs();
+        let [d0, d1, d2, d3, d4] = y.minus(x).limbs();
+        let [p0, p1, p2, p3, p4] = x.times(y).carried().times(two_d()).carried().limbs();
+        let first = L::transpose(&[p0, p1, p2, p3, p4, s0, s1, s2]);
+        let second = L::transpose(&[s3, s4, d0, d1, d2, d3, d4, L::splat(0)]);
+        unrolled!(lane in 0 1 2 3 4 5 6 7 => Self([first[lane], second[lane]]))
     }
-}
 
-impl<L: Lanes> Addend<L> {
-    /// For a point whose Z is one.
+    /// y + x, y - x and 2dxy, with one of `points` in each lane.
     #[inline(always)]
-    pub fn affine(x: Tight<L>, y: Tight<L>) -> Self {
-        Self {
-            sum: y.plus(x),
-            difference: y.minus(x),
-            product: x.times(y).carried().times(two_d()).carried(),
-        }
+    fn to_lanes(points: [&Self; LANES]) -> [Tight<L>; 3] {
+        let first = unrolled!(lane in 0 1 2 3 4 5 6 7 => points[lane].0[0]);
+        let second = unrolled!(lane in 0 1 2 3 4 5 6 7 => points[lane].0[1]);
+        let [p0, p1, p2, p3, p4, s0, s1, s2] = L::transpose(&first);
+        let [s3, s4, d0, d1, d2, d3, d4, _] = L::transpose(&second);
+        [
+            Tight::from_limbs([s0, s1, s2, s3, s4]),
+            Tight::from_limbs([d0, d1, d2, d3, d4]),
+            Tight::from_limbs([p0, p1, p2, p3, p4]),
+        ]
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.0[0].prefetch();
+        self.0[1].prefetch();
     }
 }
 
@@ -76,62 +78,49 @@ impl<L: Lanes> Point<L> {
         }
     }
 
-    /// Reads each lane from its place in `memory`.
+    /// Lane `n` gets the point of lane `n ^ apart`.
     #[inline(always)]
-    pub fn load(memory: &[Stored], places: [usize; LANES]) -> Self {
-        let from = unrolled!(lane in 0 1 2 3 4 5 6 7 => &memory[places[lane]].0);
-        let limbs = unrolled!(n in 0 1 2 3 4 => {
-            L::gather(unrolled!(lane in 0 1 2 3 4 5 6 7 => &from[lane][n]))
-        });
+    pub fn swap_lanes(self, apart: u64) -> Self {
         Self {
-            x: Element::from_limbs(unrolled!(n in 0 1 2 3 4 => limbs[n][0])),
-            y: Element::from_limbs(unrolled!(n in 0 1 2 3 4 => limbs[n][1])),
-            z: Element::from_limbs(unrolled!(n in 0 1 2 3 4 => limbs[n][2])),
-            t: Element::from_limbs(unrolled!(n in 0 1 2 3 4 => limbs[n][3])),
+            x: self.x.swap_lanes(apart),
+            y: self.y.swap_lanes(apart),
+            z: self.z.swap_lanes(apart),
+            t: self.t.swap_lanes(apart),
         }
     }
 
-    /// Writes each lane to its place in `memory`. The places must differ.
+    /// Takes `other` in the lanes of `mask`.
     #[inline(always)]
-    pub fn store(self, memory: &mut [Stored], places: [usize; LANES]) {
-        let (x, y, z) = (self.x.limbs(), self.y.limbs(), self.z.limbs());
-        let t = self.t.limbs();
-        unrolled!(n in 0 1 2 3 4 => {
-            let rows = L::to_rows([x[n], y[n], z[n], t[n]]);
-            unrolled!(lane in 0 1 2 3 4 5 6 7 => memory[places[lane]].0[n] = rows[lane]);
-        });
+    pub fn set_where(&mut self, mask: Mask, other: &Self) {
+        self.x.set_where(mask, other.x);
+        self.y.set_where(mask, other.y);
+        self.z.set_where(mask, other.z);
+        self.t.set_where(mask, other.t);
     }
 
-    /// Adds the point in that `lane` of `affine` to every lane, but subtracts it in those of `negative`.
+    /// Adds one of `points` to each lane, but subtracts it in those of `negative`.
     /// Negating a point swaps its sum and difference. It also negates C, which swaps F and G.
     #[inline(always)]
-    pub fn plus_affine(self, affine: &Addend<L>, lane: usize, negative: Mask) -> Self {
-        let c = self.t.times(affine.product.broadcast(lane));
-        let d = self.z.twice();
+    pub fn plus_affine(self, points: [&Affine<L>; LANES], negative: Mask) -> Self {
+        let (own_sum, own_difference) = (self.y.plus(self.x), self.y.minus(self.x));
+        let [sum, difference, product] = Affine::to_lanes(points);
+        let (c, d) = (self.t.times(product), self.z.twice());
         let (f, g) = swap_where(negative, d.minus(c), d.plus(c));
-
-        let (sum, difference) = (&affine.sum, &affine.difference);
-        let (sum, difference) =
-            swap_where(negative, sum.broadcast(lane), difference.broadcast(lane));
-        let a = self.y.minus(self.x).times(difference);
-        let b = self.y.plus(self.x).times(sum);
+        let (sum, difference) = swap_where(negative, sum, difference);
+        let (a, b) = (own_difference.times(difference), own_sum.times(sum));
         Self::complete(b.minus(a), f, g, b.plus(a))
     }
 
-    /// Adds `self` to each of `others`.
-    pub fn add_to(&self, others: &mut [&mut Self]) {
+    pub fn add(&mut self, other: &Self) {
         L::enable(
             #[inline(always)]
             || {
-                let (sum, difference) = (self.y.plus(self.x), self.y.minus(self.x));
-                let product = self.t.times(two_d()).carried();
-                let two_z = self.z.twice().carried();
-                for other in others {
-                    let a = other.y.minus(other.x).times(difference);
-                    let b = other.y.plus(other.x).times(sum);
-                    let (c, d) = (other.t.times(product), other.z.carried().times(two_z));
-                    **other = Self::complete(b.minus(a), d.minus(c), d.plus(c), b.plus(a));
-                }
+                let c = self.t.times(other.t).carried().times(two_d());
+                let d = self.z.carried().times(other.z.carried()).twice();
+                let (f, g) = (d.minus(c), d.plus(c));
+                let a = self.y.minus(self.x).times(other.y.minus(other.x));
+                let b = self.y.plus(self.x).times(other.y.plus(other.x));
+                *self = Self::complete(b.minus(a), f, g, b.plus(a));
             },
         )
     }

@@ -1,7 +1,7 @@
-//! Integers modulo the order of the base point, by `crypto-bigint`.
+//! Integers modulo the order of the base point. All the arithmetic is `crypto-bigint`'s.
 //!
-//! That library multiplies by Montgomery's method, which divides each product by 2^256. A [`Weight`] is kept times 2^256, and a
-//! [`Scalar`] as it is, so their product needs no converting.
+//! That library multiplies by Montgomery's method, which divides each product by 2^256, and `Residue::new` multiplies by as much.
+//! So a [`Scalar`] is kept as it is, and a sum of [`Products`] is put right once, at the end.
 
 use crypto_bigint::{U256, const_monty_params, modular::ConstMontyForm};
 
@@ -13,53 +13,55 @@ type Residue = ConstMontyForm<Order, { U256::LIMBS }>;
 #[derive(Clone, Copy)]
 pub struct Scalar(Residue);
 
+/// A sum of products, divided by 2^256.
 #[derive(Clone, Copy)]
-pub struct Weight(Residue);
+pub struct Products(Residue);
 
-impl Weight {
-    /// `bits - bias`, which may be negative.
-    #[inline(always)]
-    pub fn new(bits: u128, bias: u128) -> Self {
-        let [bits, bias] = [bits, bias].map(|it| Residue::from_montgomery(U256::from_u128(it)));
-        Self(Residue::new((bits - bias).as_montgomery()))
+/// `n * 2^252`, for each `n` that a number's top four bits can be.
+const TOPS: [Residue; 16] = {
+    let mut tops = [Residue::ZERO; 16];
+    let mut n = 1;
+    while n < tops.len() {
+        tops[n] = tops[n - 1].add(&Residue::from_montgomery(U256::ONE.shl_vartime(252)));
+        n += 1;
+    }
+    tops
+};
+
+impl Scalar {
+    pub fn difference(a: u128, b: u128) -> Self {
+        let [a, b] = [a, b].map(|it| Residue::from_montgomery(U256::from_u128(it)));
+        Self(a - b)
+    }
+
+    /// Nothing, unless `bytes` are below the order.
+    pub fn canonical(bytes: &[u8; 32]) -> Option<Self> {
+        let integer = U256::from_le_slice(bytes);
+        let order = const { U256::from_be_hex(ORDER) };
+        (integer.cmp_vartime(&order).is_lt()).then(|| Self(Residue::from_montgomery(integer)))
+    }
+
+    pub fn reduced(bytes: &[u8; 64]) -> Self {
+        let low = U256::from_le_slice(&bytes[..32]) & const { U256::MAX.shr_vartime(4) };
+        let top = TOPS[usize::from(bytes[31] >> 4)];
+        let high = Residue::new(&U256::from_le_slice(&bytes[32..]));
+        Self(Residue::from_montgomery(low) + top + high)
     }
 }
 
-impl Scalar {
-    pub const ZERO: Self = Self(Residue::ZERO);
+impl Products {
+    pub const NONE: Self = Self(Residue::ZERO);
 
-    /// Nothing, unless `bytes` are below the order.
-    #[inline(always)]
-    pub fn canonical(bytes: &[u8; 32]) -> Option<Self> {
-        let integer = U256::from_le_slice(bytes);
-        (integer < const { U256::from_be_hex(ORDER) })
-            .then(|| Self(Residue::from_montgomery(integer)))
+    pub fn add(&mut self, a: Scalar, b: Scalar) {
+        self.0 += a.0 * b.0;
     }
 
-    #[inline(always)]
-    pub fn reduced(bytes: &[u8; 64]) -> Self {
-        let (low, high) = (
-            U256::from_le_slice(&bytes[..32]),
-            U256::from_le_slice(&bytes[32..]),
-        );
-        let low = Residue::from_montgomery(Residue::new(&low).retrieve());
-        Self(low + Residue::new(&high))
-    }
-
-    #[inline(always)]
-    pub fn add_product(&mut self, weight: Weight, scalar: Self) {
-        self.0 += weight.0 * scalar.0;
-    }
-
-    /// The low and high halves of `self + bias`. That is below 2^253 + 2^256 * 2/3, so it fits.
-    #[inline(always)]
+    /// The low and high halves of the sum plus `bias`. That is below 2^253 + 2^256 * 2/3, so it fits.
     pub fn halves_plus(self, bias: [u128; 2]) -> [u128; 2] {
-        let bytes = self.0.as_montgomery().to_le_bytes();
-        let halves = bytes.as_chunks().0;
-        let (low, carry) = u128::from_le_bytes(halves[0]).overflowing_add(bias[0]);
-        [
-            low,
-            u128::from_le_bytes(halves[1]) + bias[1] + u128::from(carry),
-        ]
+        let sum = Residue::new(self.0.as_montgomery()).to_montgomery();
+        let bytes: [u8; 32] = sum.to_le_bytes().into();
+        let [low, high] = [0, 1].map(|half| u128::from_le_bytes(bytes.as_chunks().0[half]));
+        let (low, carry) = low.overflowing_add(bias[0]);
+        [low, high + bias[1] + u128::from(carry)]
     }
 }

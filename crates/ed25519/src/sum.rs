@@ -1,12 +1,13 @@
-//! A sum of multiples of many points, by Pippenger's buckets.
+//! A sum of multiples of many points, by Pippenger's method.
 //!
-//! In one pass each lane has [a window](crate::windows) of the multipliers, and a bucket for each size of digit. A point goes to
-//! every lane at once, and each adds it to the bucket that its own digit names. No two lanes share a bucket.
+//! In one pass each lane has [a window](crate::windows) of the multipliers, and adds up every point in [its own order](crate::plan).
+//! So the running sums stay in registers, and there are no buckets to read and write.
 
 use crate::{
-    lanes::{LANES, Lanes, unrolled},
-    point::{Addend, Point, Stored},
-    windows::{LANE_BITS, Layout, Window},
+    lanes::{LANES, Lanes, Mask, unrolled},
+    plan::Plan,
+    point::{Affine, Point},
+    windows::{LANE_BITS, Layout},
 };
 
 /// One half of the multipliers of the first so many points, with its layout's bias added.
@@ -15,89 +16,98 @@ pub struct Halves<'a> {
     pub biased: &'a [u128],
 }
 
-/// Whether eight times the sum is the identity. Multiplier `n` is for lane `n % 8` of `points[n / 8]`.
-pub fn has_small_order<L: Lanes>(
-    points: &[Addend<L>],
-    low: Halves<'_>,
-    high: Halves<'_>,
-    buckets: &mut Vec<Stored>,
-) -> bool {
-    L::enable(
-        #[inline(always)]
-        || {
-            // Horner's rule within each lane, from the highest window down.
-            let mut total = Point::<L>::identity();
-            let mut last_bit = None;
-            for (halves, start) in [(high, u128::BITS), (low, 0)] {
-                for window in halves.layout.windows() {
-                    let bit = start + window.shift;
-                    total = total.doubled(last_bit.replace(bit).map_or(0, |last| last - bit));
-                    fill(buckets, points, halves.biased, window);
-                    empty(buckets, window, &mut total);
-                }
-            }
-
-            // Lane `n` counts 2^(16 n) times. Join them in pairs, until lane 0 has all.
-            for apart in [1, 2, 4] {
-                total.store(buckets, row(0));
-                let partners = unrolled!(lane in 0 1 2 3 4 5 6 7 => lane ^ apart);
-                let upper = Point::load(buckets, partners).doubled(apart as u32 * LANE_BITS);
-                upper.add_to(&mut [&mut total]);
-            }
-            total.doubled(3).is_identity() & 1 == 1
-        },
-    )
+pub struct Sum<L> {
+    plan: Plan,
+    /// What the lanes saved for each size of digit, from 1 up.
+    saved: Vec<Point<L>>,
 }
 
-/// Where each lane keeps its bucket for digits of this `size`.
-#[inline(always)]
-fn row(size: u16) -> [usize; LANES] {
-    places([size; LANES])
+impl<L> Default for Sum<L> {
+    fn default() -> Self {
+        let (plan, saved) = Default::default();
+        Self { plan, saved }
+    }
 }
 
-#[inline(always)]
-fn places(sizes: [u16; LANES]) -> [usize; LANES] {
-    unrolled!(lane in 0 1 2 3 4 5 6 7 => LANES * usize::from(sizes[lane]) + lane)
-}
-
-/// Puts each point into fresh buckets. Those for a digit of zero take points too, and are never read.
-fn fill<L: Lanes>(
-    buckets: &mut Vec<Stored>,
-    points: &[Addend<L>],
-    halves: &[u128],
-    window: Window,
-) {
-    L::enable(
-        #[inline(always)]
-        || {
-            buckets.clear();
-            buckets.resize(LANES * (window.buckets() + 1), Stored::IDENTITY);
-            let buckets = &mut buckets[..];
-            for (n, &half) in halves.iter().enumerate() {
-                if let Some(&next) = halves.get(n + 1) {
-                    for place in places(window.digits(next).0) {
-                        buckets[place].prefetch::<L>();
+impl<L: Lanes> Sum<L> {
+    /// Whether eight times the sum is the identity.
+    pub fn has_small_order(
+        &mut self,
+        points: &[Affine<L>],
+        low: Halves<'_>,
+        high: Halves<'_>,
+    ) -> bool {
+        L::enable(
+            #[inline(always)]
+            || {
+                // Horner's rule within each lane, from the highest window down.
+                let mut total = Point::<L>::identity();
+                let mut last_bit = None;
+                for (halves, start) in [(high, u128::BITS), (low, 0)] {
+                    for window in halves.layout.windows() {
+                        let bit = start + window.shift;
+                        total = total.doubled(last_bit.replace(bit).map_or(0, |last| last - bit));
+                        self.plan.make(halves.biased, window);
+                        self.follow_plan(points);
+                        for saved in &self.saved[..window.greatest()] {
+                            total.add(saved);
+                        }
                     }
                 }
-                let (sizes, negative) = window.digits(half);
-                let places = places(sizes);
-                Point::load(buckets, places)
-                    .plus_affine(&points[n / LANES], n % LANES, negative)
-                    .store(buckets, places);
-            }
-        },
-    )
+
+                // Lane `n` counts 2^(16 n) times. Join them in pairs, until lane 0 has all.
+                for apart in [1, 2, 4] {
+                    total.add(&total.swap_lanes(apart.into()).doubled(apart * LANE_BITS));
+                }
+                total.doubled(3).is_identity() & 1 == 1
+            },
+        )
+    }
+
+    /// Writes every lane of `saved`, for each size of digit.
+    fn follow_plan(&mut self, points: &[Affine<L>]) {
+        L::enable(
+            #[inline(always)]
+            || {
+                let Plan {
+                    steps, saves_at, ..
+                } = &self.plan;
+                if self.saved.len() < saves_at.len() {
+                    self.saved.resize(saves_at.len(), Point::identity());
+                }
+                let mut unsaved = [saves_at.len(); LANES];
+                let mut left = LANES * saves_at.len();
+                let (mut running, mut negative) = (Point::identity(), 0);
+                for (at, step) in steps.iter().enumerate() {
+                    for lane in lanes_of(step.saves) {
+                        while let Some(next) = unsaved[lane].checked_sub(1)
+                            && usize::from(saves_at[next][lane]) == at
+                        {
+                            self.saved[next].set_where(1 << lane, &running);
+                            (unsaved[lane], left) = (next, left - 1);
+                        }
+                    }
+                    if left == 0 {
+                        return;
+                    }
+
+                    for point in steps[at + 1].points {
+                        points[usize::from(point)].prefetch();
+                    }
+                    let own = unrolled!(lane in 0 1 2 3 4 5 6 7 => &points[usize::from(step.points[lane])]);
+                    negative ^= step.turns;
+                    running = running.plus_affine(own, negative);
+                }
+                unreachable!("every lane saves by the last step");
+            },
+        )
+    }
 }
 
-/// Adds each bucket to `total`, as many times as its size.
-#[inline(always)]
-fn empty<L: Lanes>(buckets: &[Stored], window: Window, total: &mut Point<L>) {
-    let greatest = window.buckets() as u16;
-    let mut from_here_up = Point::load(buckets, row(greatest));
-    for size in (1..greatest).rev() {
-        let mut next = Point::load(buckets, row(size));
-        from_here_up.add_to(&mut [total, &mut next]);
-        from_here_up = next;
-    }
-    from_here_up.add_to(&mut [total]);
+fn lanes_of(mut mask: Mask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lane = (mask != 0).then(|| mask.trailing_zeros())?;
+        mask &= mask - 1;
+        Some(lane as usize)
+    })
 }

@@ -4,7 +4,7 @@
 //! *windows*. A window of `w` bits that reads `v` stands for the digit `v - 2^(w - 1)`. So the digits of a half add up to what it
 //! reads, less the layout's [bias](Layout::bias), and no digit carries into the next.
 
-use crate::lanes::{LANES, Mask};
+use crate::lanes::LANES;
 
 /// How many bits of a half each lane takes.
 pub const LANE_BITS: u32 = u128::BITS / LANES as u32;
@@ -21,9 +21,9 @@ impl Layout {
         Self(&[3, 3, 3, 3, 2, 2]),
     ];
 
-    /// The one that takes the fewest multiplications for so many `points`. In each window a point takes 7, and a bucket 17.
+    /// The one that takes the fewest multiplications for so many `points`. In each window a point takes 7, and a size of digit about 11.
     pub fn for_points(points: usize) -> Self {
-        let cost = |window: Window| 7 * points + 17 * window.buckets();
+        let cost = |window: Window| 7 * points + 11 * window.greatest();
         let all = Self::ALL.into_iter();
         (all.min_by_key(|layout| layout.windows().map(cost).sum::<usize>()))
             .expect("there are some")
@@ -40,7 +40,7 @@ impl Layout {
 
     /// What a half reads when all its digits are zero. It is below 2^128 * 2/3.
     pub fn bias(self) -> u128 {
-        let of_lane: usize = self.windows().map(|it| it.buckets() << it.shift).sum();
+        let of_lane: usize = self.windows().map(|it| it.greatest() << it.shift).sum();
         (0..LANES).fold(0, |bias, _| bias << LANE_BITS | of_lane as u128)
     }
 }
@@ -55,20 +55,15 @@ pub struct Window {
 impl Window {
     /// The greatest size of a digit.
     #[inline(always)]
-    pub fn buckets(self) -> usize {
+    pub fn greatest(self) -> usize {
         1 << (self.width - 1)
     }
 
-    /// The size of each lane's digit of `half`, and the lanes in which it is negative.
+    /// What it reads in each lane of `half`.
     #[inline(always)]
-    pub fn digits(self, half: u128) -> ([u16; LANES], Mask) {
-        let bytes = half.to_le_bytes();
-        let (mut sizes, mut negative) = ([0; LANES], 0);
-        for (lane, bits) in bytes.as_chunks().0.iter().enumerate() {
-            let read = (u16::from_le_bytes(*bits) >> self.shift) & ((1 << self.width) - 1);
-            sizes[lane] = read.abs_diff(self.buckets() as u16);
-            negative |= Mask::from(read < self.buckets() as u16) << lane;
-        }
-        (sizes, negative)
+    pub fn read(self, half: u128) -> [u8; LANES] {
+        let (bytes, mask) = (half.to_le_bytes(), (1 << self.width) - 1);
+        let lanes = bytes.as_chunks().0;
+        std::array::from_fn(|lane| ((u16::from_le_bytes(lanes[lane]) >> self.shift) & mask) as u8)
     }
 }

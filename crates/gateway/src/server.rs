@@ -66,6 +66,7 @@ impl Server {
             .as_ref()
             .map(|path| KeyFile::load_for(path, &network))
             .transpose()?;
+        tracing::info!(verifier = ?config.signatures.in_use(), "checking signatures");
         let network = Arc::new(network.with_backend(config.signatures));
 
         let settings = Settings {

@@ -42,9 +42,7 @@ pub struct Config {
     pub archive: bool,
     /// Where to copy every receipt before the log is pruned, or `none`. On a real network, only an archive may name neither.
     pub vault: Option<VaultAddress>,
-    /// What checks signatures. With AVX-512 IFMA, `fast` takes a third of the time. It is not the default since its library is an
-    /// alpha release, and one fault in it would be common to a quorum. Choose it only if no more cores can be had:
-    /// `journal/decisions/safe-defaults.md`.
+    /// What checks signatures. `conservative` leaves out our own kernel, for ten times the work: `journal/decisions/own-verifier.md`.
     pub signatures: Backend,
     /// The keys of gateways that go before strangers when the validator is busy.
     pub gateways: Vec<Address>,
@@ -88,7 +86,7 @@ impl Default for Config {
             disk_budget_mib: LEAST_DISK_BUDGET_MIB,
             archive: false,
             vault: None,
-            signatures: Backend::Conservative,
+            signatures: Backend::default(),
             gateways: Vec::new(),
             vouches_from: Vec::new(),
             deliveries_per_s: Defences::default().deliveries_per_s,
@@ -215,11 +213,11 @@ fn at_the_full_load_the_default_budget_outlasts_liars_turns_for_years() {
     assert!(years > 10.0, "payments would pause every {years} years");
 }
 
-/// Bugs Z3311 and Z3315.
+/// Bug Z3315. Z3311 is `the_binary_links_no_alpha_curve`.
 #[test]
-fn by_default_a_validator_checks_every_signature_with_the_older_verifier() {
+fn by_default_a_validator_checks_every_signature_itself() {
     let listed = lantern_protocol::SecretKey::from_seed(&[1; 32]).address();
     let config: Config = toml::from_str(&format!("gateways = [\"{listed}\"]")).unwrap();
-    assert_eq!(config.signatures, Backend::Conservative);
+    assert_eq!(config.signatures, Backend::Fast);
     assert!(!config.takes_vouches_from(0));
 }

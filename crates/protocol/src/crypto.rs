@@ -9,6 +9,8 @@
 
 #[cfg(feature = "fast")]
 mod fast;
+#[cfg(feature = "public-seeds")]
+mod public_seed;
 
 use crate::text::{ParseError, as_text, hex_bytes};
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
@@ -177,8 +179,8 @@ pub struct SecretKey(Signer);
 #[derive(Clone)]
 enum Signer {
     Conservative(Zeroizing<ed25519_zebra::SigningKey>),
-    #[cfg(feature = "fast")]
-    Fast(fast::Signer),
+    #[cfg(feature = "public-seeds")]
+    Public(public_seed::Signer),
     #[cfg(feature = "aws-lc")]
     AwsLc(
         Address,
@@ -194,11 +196,11 @@ impl SecretKey {
     }
 
     /// The same key, for a seed that is no secret, such as a load test's. It gives the same signatures in less than
-    /// half the time, by using the fast library if that is built in.
+    /// half the time, if the feature `public-seeds` is on.
     pub fn from_public_seed(seed: &[u8; 32]) -> Self {
-        #[cfg(feature = "fast")]
-        return Self(Signer::Fast(fast::Signer::new(seed)));
-        #[cfg(not(feature = "fast"))]
+        #[cfg(feature = "public-seeds")]
+        return Self(Signer::Public(public_seed::Signer::new(seed)));
+        #[cfg(not(feature = "public-seeds"))]
         return Self::from_seed(seed);
     }
 
@@ -220,8 +222,8 @@ impl SecretKey {
     pub fn address(&self) -> Address {
         match &self.0 {
             Signer::Conservative(key) => Address(key.verification_key().into()),
-            #[cfg(feature = "fast")]
-            Signer::Fast(key) => key.address(),
+            #[cfg(feature = "public-seeds")]
+            Signer::Public(key) => key.address(),
             #[cfg(feature = "aws-lc")]
             Signer::AwsLc(address, _) => *address,
         }
@@ -232,8 +234,8 @@ impl SecretKey {
         let domain = domain.as_bytes();
         match &self.0 {
             Signer::Conservative(key) => Signature(key.sign(&framed(domain, message)).to_bytes()),
-            #[cfg(feature = "fast")]
-            Signer::Fast(key) => key.sign(domain, message),
+            #[cfg(feature = "public-seeds")]
+            Signer::Public(key) => key.sign(domain, message),
             #[cfg(feature = "aws-lc")]
             Signer::AwsLc(_, key) => {
                 let signature = key.sign(&framed(domain, message));
@@ -251,7 +253,7 @@ impl fmt::Debug for SecretKey {
 
 /// The bytes that are signed for `message` under `domain`.
 fn framed(domain: &[u8], message: &[u8]) -> Vec<u8> {
-    // The fast verifier writes the length as LEB128, which is one byte only up to here.
+    // The signer of public seeds writes the length as LEB128, which is one byte only up to here.
     assert!(domain.len() < 128, "every domain is a short constant");
     [&[domain.len() as u8], domain, message].concat()
 }
@@ -306,28 +308,33 @@ pub struct Claim<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Backend {
-    /// Commonware's, which uses AVX-512 IFMA where the processor has it. It needs the feature `fast`.
+    /// Our own kernel, if the processor has AVX-512 IFMA and the kernel passes its self-test, and otherwise the other. It needs the
+    /// feature `fast`.
     #[cfg(feature = "fast")]
     Fast,
-    /// Zcash's `ed25519-zebra`: older, more widely used, and about three times slower than that.
+    /// Zcash's `ed25519-zebra`: older, widely used, and about ten times slower than that kernel.
     Conservative,
 }
 
 impl Default for Backend {
-    /// The quicker of the two on this processor.
     fn default() -> Self {
-        #[cfg(all(feature = "fast", target_arch = "x86_64"))]
-        if is_x86_feature_detected!("avx512ifma") {
-            return Self::Fast;
-        }
-        #[cfg(all(feature = "fast", not(target_arch = "x86_64")))]
+        #[cfg(feature = "fast")]
         return Self::Fast;
-        #[cfg(any(not(feature = "fast"), target_arch = "x86_64"))]
+        #[cfg(not(feature = "fast"))]
         return Self::Conservative;
     }
 }
 
 impl Backend {
+    /// The one that does the work, if this one is chosen. The first call runs the kernel's self-test.
+    pub fn in_use(self) -> Self {
+        #[cfg(feature = "fast")]
+        if self == Self::Fast && lantern_ed25519::is_in_use() {
+            return Self::Fast;
+        }
+        Self::Conservative
+    }
+
     /// Whether every one of `claims` holds under `domain`.
     pub fn verify(self, domain: &str, claims: &[Claim<'_>]) -> bool {
         let claims: Vec<_> = claims.iter().map(|claim| (domain, *claim)).collect();
@@ -339,7 +346,7 @@ impl Backend {
         match self {
             _ if claims.is_empty() => true,
             #[cfg(feature = "fast")]
-            Self::Fast => fast::verify(claims),
+            Self::Fast => fast::verify(claims).unwrap_or_else(|| verify_conservative(claims)),
             Self::Conservative => verify_conservative(claims),
         }
     }

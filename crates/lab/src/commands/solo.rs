@@ -55,7 +55,7 @@ pub struct Args {
     /// Pin the validator to this many cores, and the lab to the rest.
     #[arg(long)]
     cores: Option<usize>,
-    /// What checks the validator's signatures: fast or conservative [default: the quicker here].
+    /// What checks the validator's signatures: fast or conservative [default: fast].
     #[arg(long, value_parser = |name: &str| serde_json::from_value::<Backend>(name.into()))]
     signatures: Option<Backend>,
     /// Kill the validator this many seconds in, and start it again at once.
@@ -331,7 +331,7 @@ impl Args {
         let sum = |count: fn(&Outcome) -> u64| played.outcomes.iter().map(count).sum::<u64>();
         json!({
             "cores": cores.count(),
-            "signatures": self.signatures.unwrap_or_default(),
+            "signatures": self.signatures.unwrap_or_default().in_use(),
             "bare_verify_us": round(bare_us),
             "bare_during_load_us": played.bare,
             "batches": sum(|outcome| outcome.batches),

@@ -316,8 +316,6 @@ impl Files {
                 Vec::new()
             },
             gateways,
-            // The quicker on this processor.
-            signatures: <_>::default(),
             verify_threads: NonZeroU16::new(threads as u16),
             io_threads: NonZeroU16::new(threads.div_ceil(4).min(4) as u16),
             ..usual

@@ -252,6 +252,11 @@ fn a_batch_passes_exactly_when_each_of_its_cases_does() {
         large.push(cases.last().unwrap().claim());
         assert!(!backend.verify(DOMAIN, &large));
     }
+    // A wrong refusal would have handed the work to the library.
+    assert_eq!(
+        lantern_ed25519::is_in_use(),
+        lantern_ed25519::Kernel::detect().is_some()
+    );
 }
 
 #[test]

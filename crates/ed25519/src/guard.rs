@@ -1,0 +1,62 @@
+//! When the kernel is believed.
+//!
+//! It must first pass [its self-test](crate::self_test). After that its word stands that signatures hold, but not that one fails, since
+//! someone is then blamed. It must point to a signature that `ed25519-zebra` refuses too. If it cannot, it is never used again.
+
+use crate::{Check, Claim, self_test};
+use rand::CryptoRng;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+pub struct Guard<K> {
+    kernel: K,
+    is_trusted: AtomicBool,
+}
+
+impl<K: Check> Guard<K> {
+    pub fn new(kernel: K) -> Self {
+        let passes = self_test::passes(&kernel);
+        if !passes {
+            tracing::error!("the fast verifier failed its self-test, so the slower one is in use");
+        }
+        let is_trusted = passes.into();
+        Self { kernel, is_trusted }
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        self.is_trusted.load(Relaxed)
+    }
+
+    pub fn verify(&self, claims: &[Claim<'_>], random: &mut dyn CryptoRng) -> Option<bool> {
+        if !self.is_trusted() {
+            return None;
+        }
+        if claims.is_empty() || self.kernel.check(claims, None, random) {
+            return Some(true);
+        }
+
+        // Halving costs as much again. The library would take ten times as long over all of them, which a forger could exploit.
+        let mut suspects = claims;
+        while suspects.len() > 1 {
+            let (first, second) = suspects.split_at(suspects.len() / 2);
+            let first_holds = self.kernel.check(first, None, random);
+            suspects = if first_holds { second } else { first };
+        }
+        if !library_accepts(&suspects[0]) {
+            return Some(false);
+        }
+        self.is_trusted.store(false, Relaxed);
+        tracing::error!(
+            claim = ?suspects[0],
+            "the fast verifier refused a valid signature, so the slower one is now in use"
+        );
+        None
+    }
+}
+
+pub fn library_accepts(claim: &Claim<'_>) -> bool {
+    let mut signed = Vec::new();
+    claim.write_signed(&mut signed);
+    let signature = ed25519_zebra::Signature::from_bytes(claim.signature);
+    ed25519_zebra::VerificationKey::try_from(*claim.key)
+        .is_ok_and(|key| key.verify(&signature, &signed).is_ok())
+}

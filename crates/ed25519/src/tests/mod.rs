@@ -1,0 +1,183 @@
+//! All but the first test run on any processor. The fuzz target `signatures` compares verdicts with other libraries'.
+
+pub mod field;
+mod ranges;
+
+use crate::{
+    Check, Claim, Kernel,
+    batch::{self, Scratch},
+    field::{Element, Loose},
+    guard::{Guard, library_accepts},
+    lanes::{LANES, Lanes as _},
+    plan::Plan,
+    self_test::{self, Sample},
+    windows::{LANE_BITS, Layout},
+};
+use rand::{CryptoRng, RngExt as _, SeedableRng as _, rngs::StdRng};
+use ranges::Ranged;
+
+fn claims(samples: &[Sample]) -> Vec<Claim<'_>> {
+    samples.iter().map(Sample::claim).collect()
+}
+
+#[test]
+fn the_processors_lanes_give_right_answers() {
+    assert_eq!(crate::is_in_use(), Kernel::detect().is_some());
+    #[cfg(target_arch = "x86_64")]
+    if let Some(kernel) = Kernel::detect() {
+        kernel.0.check_field();
+
+        // A forgery at either end of either part of a batch that is cut in two.
+        let (valid, random) = (self_test::valid(), &mut StdRng::seed_from_u64(0));
+        let long = claims(&valid).repeat(batch::MOST / valid.len() + 1);
+        assert!(kernel.holds(&long, random));
+        for at in [0, long.len() / 2 - 1, long.len() / 2, long.len() - 1] {
+            let mut forged = long.clone();
+            forged[at] = Claim {
+                message: b"forged",
+                ..long[0]
+            };
+            assert!(!kernel.holds(&forged, random));
+        }
+    }
+}
+
+#[test]
+fn the_field_agrees_with_a_library() {
+    field::check::<Ranged>();
+}
+
+struct OnRanges;
+
+impl Check for OnRanges {
+    fn check(
+        &self,
+        claims: &[Claim<'_>],
+        layout: Option<Layout>,
+        random: &mut dyn CryptoRng,
+    ) -> bool {
+        batch::holds(&mut Scratch::<Ranged>::default(), claims, layout, random)
+    }
+}
+
+/// The self-test reaches every line of the arithmetic.
+#[test]
+fn no_input_can_overflow_a_limb() {
+    assert!(self_test::passes(&OnRanges));
+}
+
+#[test]
+#[should_panic = "a limb could exceed its type"]
+fn a_missing_carry_is_noticed_whatever_the_values() {
+    Element::<_, 52>::from_limbs(Loose::<Ranged>::zero().limbs());
+}
+
+#[test]
+#[should_panic = "a factor could lose bits"]
+fn a_wide_factor_is_noticed_whatever_the_values() {
+    let zero = Ranged::splat(0);
+    zero.add_low(zero.bounded(53), zero);
+}
+
+#[test]
+fn the_self_tests_answers_are_a_librarys() {
+    assert!(claims(&self_test::valid()).iter().all(library_accepts));
+    for forge in self_test::FORGERIES {
+        let mut samples = self_test::valid();
+        forge(&mut samples);
+        assert!(!claims(&samples).iter().all(library_accepts));
+    }
+}
+
+/// How many times `plan` counts each point in each lane.
+fn counts(plan: &Plan) -> Vec<[i128; LANES]> {
+    let mut counts = vec![[0; LANES]; plan.steps.len() - 1];
+    let mut negative = 0;
+    for (at, step) in plan.steps[..counts.len()].iter().enumerate() {
+        negative ^= step.turns;
+        for lane in 0..LANES {
+            let saves = plan.saves_at.iter().map(|it| usize::from(it[lane]));
+            assert_eq!(
+                step.saves >> lane & 1 == 1,
+                saves.clone().any(|it| it == at)
+            );
+            let sign = if negative >> lane & 1 == 1 { -1 } else { 1 };
+            let later = saves.filter(|&it| it > at).count() as i128;
+            counts[usize::from(step.points[lane])][lane] += sign * later;
+        }
+    }
+    counts
+}
+
+/// A point that was left out, or given less than its whole weight, could be forged.
+#[test]
+fn the_plans_count_each_point_as_often_as_its_multiplier_says() {
+    let random = &mut StdRng::seed_from_u64(0);
+    for layout in Layout::ALL {
+        let bias = layout.bias();
+        assert!(bias <= u128::MAX / 3 * 2);
+        let edges = [0, u128::MAX, bias, bias - 1, bias + 1];
+        let mixed = (0..300).map(|_| random.random()).chain(edges).collect();
+        for halves in edges.map(|it| vec![it; 3]).into_iter().chain([mixed]) {
+            let mut sums = vec![bias; halves.len()];
+            let mut plan = Plan::default();
+            for window in layout.windows() {
+                plan.make(&halves, window);
+                for (sum, counts) in sums.iter_mut().zip(counts(&plan)) {
+                    for (lane, count) in (0..).zip(counts) {
+                        *sum = sum.wrapping_add_signed(count << (lane * LANE_BITS + window.shift));
+                    }
+                }
+            }
+            assert_eq!(sums, halves);
+        }
+    }
+}
+
+/// A kernel that gives whatever verdict it likes on each signature.
+struct Judging(fn(&Claim<'_>) -> bool);
+
+impl Check for Judging {
+    fn check(&self, claims: &[Claim<'_>], _: Option<Layout>, _: &mut dyn CryptoRng) -> bool {
+        claims.iter().all(self.0)
+    }
+}
+
+#[test]
+fn a_kernel_that_fails_its_self_test_gives_no_verdict() {
+    let faulty = [
+        Judging(|_| true),
+        Judging(|_| false),
+        Judging(|claim| claim.key[0] == 0xed || library_accepts(claim)),
+    ];
+    let valid = self_test::valid();
+    for kernel in faulty {
+        let verdict = Guard::new(kernel).verify(&claims(&valid), &mut rand::rng());
+        assert_eq!(verdict, None);
+    }
+}
+
+#[test]
+fn a_refusal_stands_only_if_a_library_confirms_it() {
+    let valid = self_test::valid();
+    let unlucky = Sample::signed(1, b"unlucky".into());
+    for at in 0..valid.len() {
+        let guard = Guard::new(Judging(|it| {
+            it.message != b"unlucky" && library_accepts(it)
+        }));
+        let verify = |claim| {
+            let mut claims = claims(&valid);
+            claims[at] = claim;
+            guard.verify(&claims, &mut rand::rng())
+        };
+        let forged = Claim {
+            message: b"forged",
+            ..unlucky.claim()
+        };
+
+        assert_eq!(verify(forged), Some(false));
+        assert_eq!(verify(valid[0].claim()), Some(true));
+        assert_eq!(verify(unlucky.claim()), None);
+        assert_eq!(verify(valid[0].claim()), None);
+    }
+}
