@@ -9,7 +9,7 @@ use lantern_protocol::{
     Address, Blocked, Bundle, Credits, CreditsQuery, DoubleVote, Equivocation, LaneProof,
     LaneQuery, ManyProof, ManyQuery, Millis, Query, ReadProof, Receipt, Signed, SignedTransfer,
     Slot, UndecidedPage, ValidatorId, Verified,
-    api::{AccountView, Code, Delivered, LanesView, PaymentEvent, UndecidedQuery},
+    api::{AccountView, Code, Delivered, Glance, LanesView, PaymentEvent, UndecidedQuery},
     wire::{ReplyFrame, RequestFrame},
 };
 use serde::{Deserialize, Serialize};
@@ -150,6 +150,8 @@ pub enum Call {
     LaneRead(LaneQuery),
     /// Take the validators' word on an account's lanes.
     Lanes(Address),
+    /// Take the nearest validators' word on an account's next slot.
+    Glance(Address),
     /// List an account's undecided transfers.
     Undecided(UndecidedQuery),
     /// Ask which payments a read counted.
@@ -165,6 +167,7 @@ impl Call {
             Self::AccountInfo(_) | Self::Lanes(_) => {
                 cost::ACCOUNT_INFO * size.div_ceil(ACCOUNT_INFO_FANOUT) as u64
             }
+            Self::Glance(_) => cost::ACCOUNT_INFO,
             Self::Receipt(_) => cost::RECEIPT,
             Self::EarliestReceipt(_) => cost::WHOLE_COMMITTEE * cost::RECEIPT,
             Self::Undecided(_) => cost::WHOLE_COMMITTEE,
@@ -190,6 +193,7 @@ pub enum Response {
     ReadMany(ManyProof),
     LaneRead(LaneProof),
     Lanes(Arc<LanesView>),
+    Glance(Glance),
     Undecided(Vec<Signed<UndecidedPage>>),
     Credits(Vec<Signed<Credits>>),
 }

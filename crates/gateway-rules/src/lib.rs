@@ -19,6 +19,7 @@ mod deliveries;
 mod evidence;
 mod feed;
 mod flow;
+mod glances;
 mod holdings;
 mod interface;
 mod lanes;
@@ -59,6 +60,7 @@ pub use siblings::{SiblingId, SiblingMessage};
 use clients::Owner;
 use context::Context;
 use feed::Feed;
+use glances::Glances;
 use lantern_protocol::{
     Address, LaneQuery, Lineup, Millis, Network, Rosters, SignedTransfer, Slot, ValidatorId,
     Verified,
@@ -78,6 +80,7 @@ pub struct Gateway {
     context: Context,
     submit: Submit,
     quorum_calls: QuorumCalls,
+    glances: Glances,
     reads: Reads,
     lane_reads: Reads<LaneQuery>,
     feed: Feed,
@@ -90,6 +93,7 @@ impl Gateway {
         Self {
             submit: Submit::new(&context),
             quorum_calls: QuorumCalls::default(),
+            glances: Glances::default(),
             reads: Reads::new(&context),
             lane_reads: Reads::new(&context),
             feed: Feed::default(),
@@ -254,6 +258,7 @@ impl Gateway {
         context.overload.tick(context.now);
         self.submit.tick(context, &mut self.reads);
         self.quorum_calls.tick(context);
+        self.glances.tick(context);
         self.feed.tick(context, &mut self.reads);
         self.reads.tick(context);
         self.lane_reads.tick(context);
@@ -275,6 +280,7 @@ impl Gateway {
             busy.then_some(now + tuning::TICK),
             self.submit.next_batch(&self.context),
             siblings.deadline(),
+            self.glances.deadline(),
             self.feed.deadline(),
         ];
 
@@ -401,6 +407,7 @@ impl Gateway {
             Call::AccountInfo(address) => {
                 (self.quorum_calls).look(context, client, ticket, Request::AccountInfo(address))
             }
+            Call::Glance(address) => self.glances.call(context, ticket, address)?,
             Call::Lanes(address) => {
                 (self.quorum_calls).look(context, client, ticket, Request::Lanes(address))
             }
@@ -439,6 +446,7 @@ impl Gateway {
             reply if self.quorum_calls.awaits(id) => {
                 self.quorum_calls.hear(context, from, id, reply)
             }
+            reply if self.glances.awaits(id) => self.glances.hear(context, from, id, reply),
             reply if self.feed.awaits(from, id) => self.feed.hear(context, from, id, reply),
             reply if self.reads.awaits(id) => {
                 for audit in self.reads.hear(context, from, id, reply) {

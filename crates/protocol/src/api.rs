@@ -159,6 +159,15 @@ pub struct Pulse {
     pub backlog: bool,
 }
 
+/// The nearest validators' word on an account. Nothing proves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Glance {
+    /// Its first sequence that has not settled.
+    pub next: u64,
+    /// Whether its key is known to have signed for that one, or a later one.
+    pub locked: bool,
+}
+
 /// What became of a receipt that was delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Delivered {

@@ -189,6 +189,10 @@ impl Wallet {
         Ok(pending.into_iter().map(Sent::from).collect())
     }
 
+    fn prepare(&self, py: Python<'_>) -> PyResult<()> {
+        tending(py, self.0.prepare())
+    }
+
     fn finish(&self, py: Python<'_>) -> PyResult<usize> {
         tending(py, self.0.finish())
     }

@@ -6,6 +6,7 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Funds } from "./alone.ts";
 import { list, type Hex } from "./bytes.ts";
 import type { Receipt } from "./receipt.ts";
 import { Known, type Till } from "./rules.ts";
@@ -29,7 +30,7 @@ export interface Store {
 export interface Terms {
   /** When it was made, in milliseconds since the Unix epoch. */
   madeAt?: number;
-  till?: Till & { shop?: Shop; again?: boolean; signature?: Hex };
+  till?: Till & { shop?: Shop; again?: boolean; signature?: Hex; funds?: Funds };
 }
 
 export interface Claim extends Terms {

@@ -1,6 +1,7 @@
 // What a wallet knows of its account: the latest quorum read, the closed lanes, and what became of each transfer.
 
 import type { Address } from "./address.ts";
+import { balanceAfter, lastIfAlone } from "./alone.ts";
 import type { Client } from "./client.ts";
 import { firstOf, laneOf, upkeepOf, type Row } from "./lane.ts";
 import type { Claim, Outbox } from "./outbox.ts";
@@ -51,7 +52,7 @@ export function outcome(transfer: Transfer, receipt: Receipt): Sent {
 }
 
 export class View {
-  /** The highest lane's next slot, once the gateways have been asked what is locked from there on. */
+  /** The highest lane's next slot, once the gateways have been asked what is locked from there on, or the wallet is alone. */
   next: number | undefined;
   /** The highest row, as last read. */
   top: Row | undefined;
@@ -77,6 +78,8 @@ export class View {
 
   /** A quorum read. If the key has been used elsewhere, it first takes in what was signed there. */
   async read(client: Client): Promise<Balance> {
+    const last = this.next === undefined && (await lastIfAlone(this.#outbox));
+    if (last) this.next ??= last.transfer.sequence + 1;
     for (;;) {
       const balance = await client.balance(this.#address);
       this.#ahead = undefined;
@@ -116,6 +119,21 @@ export class View {
       (await this.#outbox.known()).all().every(({ sequence }) => sequence < balance.next);
     if (!isQuiet) return undefined;
     this.top = balance;
+    return balance;
+  }
+
+  /** What an earlier read proves, if that and a gateway's glance can stand for a new one before paying `amount`. */
+  async glance(client: Client, amount: bigint): Promise<Balance | undefined> {
+    const last = await lastIfAlone(this.#outbox);
+    const balance = last && balanceAfter(last);
+    const isQuiet =
+      balance &&
+      (this.next ?? balance.next) === balance.next &&
+      this.#held === 0n &&
+      this.closed.size === laneOf(balance.next) &&
+      amount <= this.#rules.spare(balance);
+    if (!isQuiet || (await client.glance(this.#address)) !== balance.next) return undefined;
+    [this.next, this.top] = [balance.next, balance];
     return balance;
   }
 

@@ -35,7 +35,7 @@ impl Wallet {
     /// Pays, and returns the receipt. After [`Error::Pending`] or a crash, call this again with the same
     /// [key](Payment::key), or call [`Self::finish`].
     pub async fn pay(&self, payment: Payment) -> Result<Verified<Receipt>, Error> {
-        let wallet = self.timed(1);
+        let wallet = self.timed(1).sparing_the_read(&payment).await?;
         let payments = slice::from_ref(&payment);
         let vet = || wallet.vet(payments, self.opened_at);
         let (signed, new) = match self.is_deposit {

@@ -146,6 +146,7 @@ impl Wallet {
             let first = tally.next;
             if needed > 0 {
                 books.begin_signing(first, settled)?;
+                books.note_credited(credited)?;
             }
             if is_in_order {
                 let mut next = first;

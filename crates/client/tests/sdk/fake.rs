@@ -113,6 +113,8 @@ pub struct Ledger {
     pub refuses_looks: bool,
     /// How many more reads are answered, if there is a limit.
     pub reads_left: Option<usize>,
+    /// What every glance says, if that is not the truth.
+    pub false_glance: Option<u64>,
     /// Whether receipts can no longer be fetched.
     pub pruned: bool,
     /// Whether a settled transfer that is sent again gets no receipt either, beside a silent validator.
@@ -409,6 +411,7 @@ fn router() -> Router<Fake> {
         )
         .route("/v1/accounts/{address}", get(account_info))
         .route("/v1/accounts/{address}/lanes", get(lanes::view))
+        .route("/v1/accounts/{address}/next", get(lanes::glance))
         .route("/v1/accounts/{address}/receipts/{sequence}", get(receipt))
         .route("/v1/accounts/{address}/payments", get(payments))
 }

@@ -1,5 +1,6 @@
 //! The SDK against gateways that lie, stall and die. `crates/cli/tests` runs it against real ones.
 
+mod ahead;
 mod backups;
 mod cancelling;
 mod client;

@@ -193,3 +193,66 @@ fn payments_that_were_sent_with_an_opening_go_in_long_runs_once_it_has_settled()
     world.run(2_000);
     assert_eq!((world.confirmed.len(), world.codes()), (321, vec![]));
 }
+
+/// A glance at the first wallet, in a committee of 40. The first of those who are asked give these answers.
+fn glance(
+    answers: impl Fn(&World) -> Vec<(u64, Vec<SignedTransfer>)>,
+) -> Result<(u64, bool), Code> {
+    let mut world = World::new(40, 20);
+    world.run(1_000);
+    ask(&mut world, Call::Glance(wallet(1).address()));
+    let (to, asked) = request(&world, |request| matches!(request, Request::Lanes(_)));
+    assert_eq!(to.len(), 5);
+    for ((next, locks), from) in answers(&world).into_iter().zip(to) {
+        let rows = vec![(row(next, 100, 0), 16)];
+        let info = Reply::Lanes(LanesInfo { rows, locks }.into());
+        // No validator counts twice.
+        reply(&mut world, from, asked.id, info.clone());
+        reply(&mut world, from, asked.id, info);
+    }
+    world.cast(0..40, Role::Dark);
+    world.run(1_000);
+    let mut ended = world.effects.iter().filter_map(|effect| match effect {
+        Effect::Answered { result, .. } => Some(result.clone()),
+        _ => None,
+    });
+    let result = ended.next().expect("it has ended");
+    assert_eq!(ended.next(), None);
+    match result.map_err(|failure| failure.code)? {
+        Response::Glance(Glance { next, locked }) => Ok((next, locked)),
+        other => panic!("the call ended in {other:?}"),
+    }
+}
+
+#[test]
+fn a_glance_takes_the_median_row_and_any_lock() {
+    let plain = |nexts: [u64; 3]| glance(|_| nexts.map(|next| (next, Vec::new())).into());
+    assert_eq!([plain([9, 3, 3]), plain([0, 3, 3])], [Ok((3, false)); 2]);
+
+    let lock = |world: &World, from| vec![world.transfer(from, 3, 2, 10)];
+    let locked = glance(|world| vec![(3, vec![]), (3, lock(world, 1)), (3, vec![])]);
+    assert_eq!(locked, Ok((3, true)));
+    let strangers = glance(|it| vec![(3, lock(it, 5)), (3, vec![]), (3, vec![]), (3, vec![])]);
+    assert_eq!(strangers, Ok((3, false)));
+}
+
+#[test]
+fn a_glance_that_too_few_answer_ends() {
+    assert_eq!(glance(|_| vec![(3, vec![]); 2]), Err(Code::Unavailable));
+}
+
+#[test]
+fn no_glance_is_given_while_no_quorum_answers() {
+    let mut world = World::new(4, 20);
+    world.run(1_000);
+    world.cast(2..4, Role::Dark);
+    world.run(2_000);
+    ask(&mut world, Call::Glance(wallet(1).address()));
+    assert!(
+        !world
+            .requests()
+            .any(|(_, it)| matches!(it, Request::Lanes(_)))
+    );
+    let is_refusal = |it: &Effect| matches!(it, Effect::Answered { result: Err(_), .. });
+    assert!(world.effects.iter().any(is_refusal));
+}

@@ -267,6 +267,8 @@ async function route(ledger: Ledger, path: string, request: IncomingMessage) {
   if (path === "/v1/reads/credits") return ledger.credits((await json(request)) as any);
   if (path === "/v1/reads/lane") return ledger.readLane((await json(request)) as any);
   if (kind === "reads") return ledger.read((await json(request)) as Query);
+  if (path.endsWith("/next"))
+    return { next: ledger.counters(account).next, locked: ledger.locks(account).length > 0 };
   return sequence
     ? (ledger.receipt(account, Number(sequence)) ?? "not_found")
     : { locks: ledger.locks(account) };

@@ -59,11 +59,21 @@ impl Transaction<'_> {
             .optional()
     }
 
-    /// The closed rows as they were last read. Of the highest, only the lane is kept up.
+    /// The closed rows as they were last read. Of the highest, only the lane is kept up, and the least that it was credited.
     pub fn rows(&self) -> Result<Rows> {
         let select = "SELECT rows FROM lanes WHERE rows NOTNULL";
         let rows = self.0.query_row(select, [], |row| column(row, 0));
         Ok(rows.optional()?.unwrap_or_default())
+    }
+
+    /// Keeps what a quorum read showed the account to have been `credited`.
+    pub fn note_credited(&self, credited: u128) -> Result<()> {
+        let mut rows = self.rows()?;
+        if rows.top.credited != credited {
+            rows.top.credited = credited;
+            (self.0).execute("UPDATE lanes SET rows = ?", [encode(&rows)])?;
+        }
+        Ok(())
     }
 
     /// How many rows are void or beaten. Each may have left a payment free to be signed.

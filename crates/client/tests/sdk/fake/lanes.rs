@@ -172,3 +172,15 @@ pub(super) async fn view(State(fake): State<Fake>, Path(address): Path<Address>)
         }
     }
 }
+
+/// It is refused while no read would be answered.
+pub(super) async fn glance(State(fake): State<Fake>, Path(address): Path<Address>) -> Response {
+    if fake.ledger().reads_left == Some(0) {
+        return super::respond(Err(Code::Unavailable));
+    }
+    let next = fake.rows(address).pop().unwrap().next;
+    let locked = (fake.open_locks().iter()).any(|it| it.transfer.sender == address);
+    let told = fake.ledger().false_glance;
+    let (next, locked) = told.map_or((next, locked), |next| (next, false));
+    Json(Glance { next, locked }).into_response()
+}

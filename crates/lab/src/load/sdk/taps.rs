@@ -1,7 +1,7 @@
 //! Times what a payer feels: from the call of [`Wallet::pay`] until the merchant has verified the payment.
 //!
 //! That includes the wallet's outbox, and any read that it makes before it signs. Each wallet has paid once before its
-//! first tap, and is opened anew for each, as an app would be.
+//! first tap, and is opened anew for each, as an app would be. It pays a link for one order, as at a till.
 
 use super::{Clients, Merchants, first_transfer, pay, price};
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
 };
 use anyhow::Result;
 use lantern_checker::{Act, Event};
-use lantern_client::{KeyFile, Payment, Phrase, Wallet};
+use lantern_client::{KeyFile, Payment, PaymentLink, Phrase, Wallet};
 use lantern_protocol::{Address, Transfer, encode};
 use std::sync::Arc;
 use tempfile::TempDir;
@@ -101,11 +101,18 @@ impl Payer {
     async fn pay(&self, wallet: &Wallet, transfer: Transfer) -> Result<()> {
         let run = &self.merchants.run;
         run.record.add(Event::Sent(transfer.to_bytes(), Act::Pay));
+        let link = PaymentLink {
+            recipient: transfer.recipient,
+            amount: Some(transfer.amount),
+            reference: Some(transfer.reference),
+            ..PaymentLink::default()
+        };
+        let wallet = &wallet.for_link(&link);
         let payment = Payment {
             recipient: transfer.recipient,
             amount: transfer.amount,
             reference: transfer.reference,
-            key: None,
+            key: link.order_key(),
         };
         let mut failure = wallet.pay(payment.clone()).await.err();
         loop {

@@ -1,0 +1,175 @@
+//! Paying with no read after the tap, and what a gateway gains by a false glance.
+
+use crate::{
+    fake::{FUNDS, Fake, Manner, key},
+    wallet::Scene,
+};
+use lantern_client::{Error, Payment, PaymentLink, Wallet};
+use lantern_protocol::{Reference, Transfer};
+use std::time::Duration;
+use tempfile::TempDir;
+
+/// A folder with the key of a scene.
+struct Device(Fake, TempDir);
+
+impl Device {
+    /// One that has paid order 1 on a new network, and one that has only been restored.
+    async fn pair() -> (Fake, Self, Self) {
+        let scene = Scene::new();
+        let laptop = Self(scene.fake.clone(), scene.restore().await.1);
+        let phone = Self(scene.fake.clone(), scene.folder);
+        phone.pay(order(1)).await.unwrap();
+        (scene.fake, phone, laptop)
+    }
+
+    async fn open(&self) -> Wallet {
+        let client = self.0.client(&[Manner::Honest]).await;
+        let client = client.with_hedge(Duration::from_secs(5));
+        let client = client.with_indexers(&[self.0.indexer().await]).unwrap();
+        Wallet::open(self.1.path(), client).unwrap()
+    }
+
+    /// Opens it anew, and pays. Also says how many reads that made.
+    async fn pay(&self, payment: Payment) -> Result<(Transfer, usize), Error> {
+        pay_from(&self.0, &self.open().await, payment).await
+    }
+}
+
+async fn pay_from(fake: &Fake, from: &Wallet, it: Payment) -> Result<(Transfer, usize), Error> {
+    let before = fake.ledger().queries.len();
+    let paid = *from.pay(it).await?.transfer();
+    Ok((paid, fake.ledger().queries.len() - before))
+}
+
+fn order(number: u8) -> Payment {
+    let link = PaymentLink {
+        recipient: key(8).address(),
+        amount: Some(10 + u64::from(number)),
+        reference: Some(Reference([number; 16])),
+        ..PaymentLink::default()
+    };
+    Payment {
+        recipient: link.recipient,
+        amount: link.amount.unwrap(),
+        reference: link.reference.unwrap(),
+        key: link.order_key(),
+    }
+}
+
+fn plain(amount: u64) -> Payment {
+    Payment {
+        recipient: key(8).address(),
+        amount,
+        ..Payment::default()
+    }
+}
+
+fn amounts(fake: &Fake) -> Vec<u64> {
+    (fake.ledger().settled.values().map(|it| it.amount)).collect()
+}
+
+#[tokio::test]
+async fn a_wallet_that_is_opened_anew_pays_with_no_read() {
+    let (fake, phone, _) = Device::pair().await;
+    let named = Payment {
+        key: Some("rent".into()),
+        ..plain(30)
+    };
+    for payment in [order(2), plain(20), named.stamped(fake.sender)] {
+        assert_eq!(phone.pay(payment).await.unwrap().1, 0);
+    }
+    assert_eq!(amounts(&fake), [11, 12, 20, 30]);
+}
+
+#[tokio::test]
+async fn it_reads_if_the_last_read_does_not_cover_the_sum() {
+    let (fake, phone, _) = Device::pair().await;
+    let short = phone.pay(plain(FUNDS)).await;
+    assert!(matches!(short, Err(Error::InsufficientFunds { .. })));
+
+    let gift = Transfer {
+        sender: key(9).address(),
+        sequence: 0,
+        recipient: fake.sender,
+        amount: 500,
+        reference: Reference::default(),
+    };
+    fake.ledger().settled.insert(gift.slot(), gift);
+    assert_eq!(phone.pay(plain(FUNDS)).await.unwrap().1, 1);
+    assert_eq!(phone.pay(plain(400)).await.unwrap().1, 0);
+}
+
+#[tokio::test]
+async fn with_no_quorum_it_signs_nothing() {
+    let (fake, phone, _) = Device::pair().await;
+    fake.ledger().reads_left = Some(0);
+    let client = fake.client(&[Manner::Honest]).await;
+    let client = client.with_timeout(Duration::from_millis(300));
+    let wallet = Wallet::open(phone.1.path(), client).unwrap();
+    let unpaid = wallet.pay(order(2)).await;
+    assert!(matches!(unpaid, Err(Error::Unanswered(_))));
+    assert_eq!(wallet.sent(9).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_glance_shows_another_devices_payment_and_both_go_on_reading() {
+    let (fake, phone, laptop) = Device::pair().await;
+    for (device, number) in [(&laptop, 2), (&laptop, 3), (&phone, 4), (&phone, 5)] {
+        assert!(device.pay(order(number)).await.unwrap().1 > 0);
+    }
+    assert_eq!(fake.ledger().seen.len(), 5, "no rival was signed");
+}
+
+#[tokio::test]
+async fn a_read_that_is_made_ahead_serves_one_payment() {
+    let (fake, _phone, laptop) = Device::pair().await;
+    let wallet = laptop.open().await;
+    wallet.prepare().await.unwrap();
+    assert_eq!(pay_from(&fake, &wallet, plain(20)).await.unwrap().1, 0);
+    assert_eq!(pay_from(&fake, &wallet, plain(20)).await.unwrap().1, 1);
+}
+
+#[tokio::test]
+async fn after_a_false_glance_an_order_is_beaten_or_is_paid_once() {
+    for elsewhere in [&[2][..], &[3], &[3, 2]] {
+        let (fake, phone, laptop) = Device::pair().await;
+        for &number in elsewhere {
+            laptop.pay(order(number)).await.unwrap();
+        }
+        fake.ledger().false_glance = Some(1);
+        match phone.pay(order(2)).await {
+            Ok((paid, _)) => assert!(elsewhere.contains(&2) && paid.amount == 12),
+            Err(Error::Beaten(_)) => assert_eq!(elsewhere, [3]),
+            Err(error) => panic!("{elsewhere:?}: {error}"),
+        }
+        assert_eq!(amounts(&fake).len(), 1 + elsewhere.len());
+    }
+}
+
+#[tokio::test]
+async fn after_a_false_glance_a_slot_with_no_receipt_is_not_called_paid() {
+    let (fake, phone, laptop) = Device::pair().await;
+    laptop.pay(plain(20)).await.unwrap();
+    {
+        let mut ledger = fake.ledger();
+        (ledger.false_glance, ledger.pruned, ledger.forgets_votes) = (Some(1), true, true);
+    }
+    let client = fake.client(&[Manner::Honest]).await;
+    let client = client.with_timeout(Duration::from_secs(3));
+    let wallet = Wallet::open(phone.1.path(), client.with_hedge(Duration::from_secs(1)));
+    assert!(wallet.unwrap().pay(plain(20)).await.is_err());
+    assert_eq!(amounts(&fake), [11, 20]);
+}
+
+/// Here the same bytes may be last month's payment, so no glance stands for the read.
+#[tokio::test]
+async fn a_reference_that_is_used_again_does_not_take_another_devices_receipt() {
+    for key in [None, Some("february".to_owned())] {
+        let (fake, phone, laptop) = Device::pair().await;
+        let rent = |key| Payment { key, ..order(2) };
+        laptop.pay(rent(None)).await.unwrap();
+        fake.ledger().false_glance = Some(1);
+        let doubt = phone.pay(rent(key)).await;
+        assert!(matches!(doubt, Err(Error::LooksPaid { .. })), "{doubt:?}");
+    }
+}

@@ -1,0 +1,38 @@
+# Paying with no read
+
+> 2027-01-10, `61dad17d`. **Holds.**
+
+## The problem
+
+A shipped wallet made a quorum read before it signed. Among 16 validators on the emulated wide area, five of them dark, a tap took 729 ms at the median, of which a transfer that was already signed took 283.
+
+A read shows the funds, and whether another copy of the key has used the next slot. The last read still proves the first, since credits only grow and a slot fixes every debit before it. Nothing that is stored can show the second.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Sign on the stored proof, and ask nobody | Not built. After any payment from another device, this one signs for a used slot. Once that slot's receipt is pruned, nothing shows which transfer took it. Two devices on two sides of a partition would each lock their half, with no liar. And a phone with no signal would say "pending" where it says that nothing was paid |
+| Send, and read at the same time | Not built. A read that ends after the transfer has left cannot show that the slot was taken before |
+| Have the gateway check the slot as it takes the transfer | Not built. The row is stored by then, and no gateway's word may take it back |
+| Ask `f + 1` validators | Not built. With `f` dark that is half of the rest, so over half of a round trip across the world. And all but one may be liars |
+| **Ask the nearest few, through the gateway, and then sign** | Built: a *glance*. It is refused while no quorum answers. With an honest gateway it mends all three faults of the first option |
+
+## What a false glance can do
+
+It matters only if another copy of the key has signed since this folder last looked.
+
+| The other copy | Then |
+|---|---|
+| Has paid in this slot | Ours can never be certified. The wallet shows the winner's receipt, or says that the slot has none. It looks for the same order in later slots before it says "beaten" |
+| Has only signed for it | The two are rivals, and money may be held. A gateway can hide that from a read too, by its choice of the quorum ([K4](../bugs/K4-a-restore-signs-a-rival.md)) |
+| Has signed the very same bytes | Its receipt passes for ours. That is right for a link's order or a stamp, and cannot happen with a nonce. **Any other reference may be last month's,** so such a payment keeps its read. So do deposits, and payments with the caller's word |
+| Has closed the lane | Ours is void, or is paid from what that lane holds. The other copy pays an id that such a lane could afford only on its user's word, after a warning that the lane may yet pay it. If the same id is then asked of this copy too, it can be paid twice, as by a code that is signed offline |
+
+So the read also stays in a folder that did not itself sign each of the last 16 slots. That is every restored wallet, for its first 16 payments, and every wallet that shares its key with one in use. `prepare` makes their read ahead.
+
+## What we got wrong
+
+The first glance gave the slot after the last that was settled *or locked*, so that payments in quick succession needed no read. An older test then hung: a gateway had given the last certificate to the wallet alone, in a contested slot, and only a read leads the wallet to deliver it. The last slot must now have settled.
+
+The lab's tap had a reference and no key, which is the one kind that must keep its read. It now pays a link for one order, as at a till. Both builds below have that change.
