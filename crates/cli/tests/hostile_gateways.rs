@@ -2,7 +2,9 @@
 
 mod harness;
 
-use harness::{Net, Outcome, PATIENCE, Process, Server::*, eventually, votes::votes_for};
+use harness::{
+    Net, Outcome, PATIENCE, Process, Server::*, eventually, links::Links, votes::votes_for,
+};
 use lantern_client::{Client, Payment, Wallet, gateway_rank};
 use lantern_net::Frame;
 use lantern_protocol::{
@@ -488,8 +490,19 @@ fn a_delivery_is_not_left_to_one_gateways_word() {
     assert_eq!(undelivered.fails("no gateway gave")["code"], "unanswered");
 }
 
+/// A network in which [`freeze`] can keep the validators from hearing each other.
+fn start_with_links(options: &str) -> (Net, Links) {
+    let net = Net::prepare(options);
+    let links = Links::lay(&net);
+    (net.started(), links)
+}
+
 /// Has each half of the validators lock a different run from `key`, which pays `victim` sixteen times.
-async fn freeze(net: &Net, key: &SecretKey, victim: Address) {
+#[expect(
+    clippy::await_holding_lock,
+    reason = "only the links' own threads wait for it"
+)]
+async fn freeze(net: &Net, links: &Links, key: &SecretKey, victim: Address) {
     // One that was still starting would refuse its run, and could then complete the other half's.
     eventually("all vote", || net.run("status").ok()["spare"] == 1);
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
@@ -497,7 +510,6 @@ async fn freeze(net: &Net, key: &SecretKey, victim: Address) {
     for validator in net.network().validators() {
         connections.push(net.folder.dialer(validator, None).connect().await.unwrap());
     }
-    // All are signed first, since the first half soon has the others finish its run.
     let frames = [1, 2].map(|amount| {
         let run = (0..16).map(|sequence| {
             let transfer = Transfer {
@@ -513,6 +525,8 @@ async fn freeze(net: &Net, key: &SecretKey, victim: Address) {
         let request = Request::Vote(batch);
         Frame::new(&RequestFrame { id: 0, request })
     });
+    // Otherwise the first half could have the others finish its run.
+    let _held = links.hold();
     for (validator, connection) in connections.iter_mut().enumerate() {
         let frame = frames[validator / 2].clone();
         connection.writer.write(&[frame]).await.unwrap();
@@ -536,9 +550,9 @@ fn assert_thaws_before_it_signs(net: &Net, command: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_strangers_frozen_account_stops_neither_a_payment_nor_a_balance() {
-    let net = Net::start("");
+    let (net, links) = start_with_links("");
     let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
-    freeze(&net, &net.key("bob"), alice).await;
+    freeze(&net, &links, &net.key("bob"), alice).await;
     eventually("the stranger is frozen", || {
         net.run("balance").ok()["undecided"] != json!([])
     });
@@ -643,10 +657,10 @@ fn a_history_that_is_newer_than_the_read_does_not_fail_a_payment() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_strangers_frozen_account_does_not_make_a_payment_wait_for_account_information() {
-    let net = Net::start("");
+    let (net, links) = start_with_links("");
     let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
     net.run(&format!("pay {bob} 1")).ok();
-    freeze(&net, &net.key("faucet"), alice).await;
+    freeze(&net, &links, &net.key("faucet"), alice).await;
     eventually("the stranger is frozen", || {
         net.run("balance").ok()["undecided"] != json!([])
     });
@@ -676,14 +690,14 @@ fn a_new_folder_signs_nothing_while_its_account_information_is_withheld() {
 /// Z127, with the flood of C12.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_folder_pays_while_a_stranger_floods_the_gateway_with_long_lists() {
-    let net = Net::start("--reserve 0.01");
+    let (net, links) = start_with_links("--reserve 0.01");
     let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
     // The wallet's own list begins at its own address, so these make that long too.
     let keys = std::iter::repeat_with(|| SecretKey::from_seed(&rand::random()));
     for key in keys.filter(|key| key.address() > alice).take(4) {
         let fund = format!("pay {} 1 --wallet localnet/wallets/faucet", key.address());
         net.run(&fund).ok();
-        freeze(&net, &key, alice).await;
+        freeze(&net, &links, &key, alice).await;
     }
     eventually("the strangers are frozen", || {
         net.run("balance").ok()["undecided"][63] != json!(null)
@@ -730,10 +744,10 @@ async fn a_new_folder_pays_while_a_stranger_floods_the_gateway_with_long_lists()
 /// With no list, the wallet looks for a freeze in every gateway's account information.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_can_neither_invent_nor_hide_a_freeze() {
-    let net = Net::start("");
+    let (net, links) = start_with_links("");
     let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
     net.run(&format!("pay {bob} 1")).ok();
-    freeze(&net, &net.key("bob"), alice).await;
+    freeze(&net, &links, &net.key("bob"), alice).await;
     eventually("the stranger is frozen", || {
         net.run("balance").ok()["undecided"] != json!([])
     });
