@@ -1,6 +1,6 @@
 # Z3109: Proxy variables are obeyed where they harm, and ignored where they are needed
 
-> 2027-01-09, `806db036`. Rank 3. **Partly fixed.**
+> 2027-01-09, `806db036`. Rank 3. **Fixed.**
 
 A model found it, by trying faults that other systems have had.
 
@@ -8,8 +8,8 @@ A model found it, by trying faults that other systems have had.
 
 **The cause.** Each HTTP client had its own rule.
 
-**The fix.** `UrlKind` builds the clients for gateways, indexers, webhooks and the command, and never proxies loopback. That also keeps a token for loopback from a proxy. **A bucket is still reached directly,** which the guide now says.
+**The fix.** `UrlKind` builds the clients for gateways, indexers, webhooks and the command, and never proxies loopback. That also keeps a token for loopback from a proxy. A bucket with TLS obeys `https_proxy` and `no_proxy` too. One with plain HTTP is reached directly, since a proxy would see its parcels.
 
 **What it cost.** Nothing.
 
-**Tests.** `a_network_with_its_defaults…` in `cli/tests/merchant/defaults.rs` covers `lantern status`. None covers webhooks.
+**Tests.** `a_network_with_its_defaults…` in `cli/tests/merchant/defaults.rs` covers `lantern status`. `vault/src/transport.rs` has the bucket's. None covers webhooks.

@@ -10,8 +10,8 @@ use object_store::{
         HttpResponseBody, HttpService,
     },
 };
-use reqwest::{Body, Client, Request, redirect::Policy};
-use std::time::Duration;
+use reqwest::{Body, Client, NoProxy, Proxy, Request, Url, redirect::Policy};
+use std::{env, net::IpAddr, time::Duration};
 
 /// Enough for a parcel at 1 Mbit/s.
 const TIMEOUT: Duration = Duration::from_secs(90);
@@ -21,6 +21,12 @@ pub struct Transport(Client);
 
 impl Transport {
     pub fn new(endpoint: &str) -> reqwest::Result<Self> {
+        let proxy = env::var("https_proxy").or(env::var("HTTPS_PROXY"));
+        Self::through(endpoint, proxy.ok().filter(|it| !it.is_empty()))
+    }
+
+    /// Only TLS goes through `proxy`, so that sees no parcel and no credential.
+    fn through(endpoint: &str, proxy: Option<String>) -> reqwest::Result<Self> {
         let mut client = Client::builder()
             .no_proxy()
             .redirect(Policy::none())
@@ -29,8 +35,18 @@ impl Transport {
             // Loading the system's roots is slow, and fails where there are none.
             client = client.tls_certs_only([]);
         }
+        if let Some(proxy) = proxy.filter(|_| !is_loopback(endpoint)) {
+            client = client.proxy(Proxy::https(proxy)?.no_proxy(NoProxy::from_env()));
+        }
         client.build().map(Self)
     }
+}
+
+fn is_loopback(endpoint: &str) -> bool {
+    let url = Url::parse(endpoint).ok();
+    let host = url.as_ref().and_then(Url::host_str).unwrap_or_default();
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host == "localhost" || address.is_ok_and(|it| it.is_loopback())
 }
 
 impl HttpConnector for Transport {
@@ -65,4 +81,35 @@ fn failed(error: &dyn std::error::Error) -> HttpError {
         Some(cause) => failed(cause),
         None => HttpError::new_boxed(HttpErrorKind::Unknown, error.to_string().into()),
     }
+}
+
+/// Bug Z3109. The bucket's name is never looked up: only the proxy, which is on loopback, is asked for it.
+#[tokio::test]
+async fn a_bucket_is_reached_through_the_proxy_unless_it_is_on_this_machine() {
+    use tokio::{io::AsyncReadExt as _, net::TcpListener};
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let first_bytes = async |endpoint: String| {
+        let transport = Transport::through(&endpoint, Some(format!("http://{address}"))).unwrap();
+        let hear = async {
+            let mut bytes = [0; 23];
+            let mut caller = listener.accept().await.unwrap().0;
+            caller.read_exact(&mut bytes).await.unwrap();
+            bytes
+        };
+        tokio::select! {
+            bytes = hear => bytes,
+            outcome = transport.0.get(endpoint).send() => panic!("nobody was asked: {outcome:?}"),
+        }
+    };
+    assert_eq!(
+        &first_bytes("https://bucket.test".into()).await,
+        b"CONNECT bucket.test:443"
+    );
+    assert!(
+        !first_bytes(format!("https://{address}"))
+            .await
+            .starts_with(b"CONNECT")
+    );
 }
