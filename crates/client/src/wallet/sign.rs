@@ -13,13 +13,12 @@ use super::{
     till::AtTill,
 };
 use crate::{Error, Hint, format_money};
-use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{Address, MAX_RUN, Network, SignedTransfer, Transfer};
 use lantern_wallet_rules::{names_nothing, nonce, order_of};
 use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
 
-/// How many recipients are read at once, to see that their accounts are open.
-const READS_AT_ONCE: usize = 16;
+/// With no more payments than this, their recipients are checked while the account is read.
+const FEW_PAYMENTS: usize = 16;
 
 impl Wallet {
     /// Signs each payment whose key is new, and stores it. Either all are signed, or none is. Returns the
@@ -210,7 +209,7 @@ impl Wallet {
             }
         };
         // Many recipients take long to read, and the account's own read must be fresh.
-        let synced = if new.len() > READS_AT_ONCE {
+        let synced = if new.len() > FEW_PAYMENTS {
             self.check(new).await?;
             syncing.await?
         } else {
@@ -256,10 +255,13 @@ impl Wallet {
             .filter(|new| new.amount < reserve && new.recipient != self.address())
             .map(|new| new.recipient)
             .collect();
-        let read = |recipient| async move { (recipient, self.client.read(recipient).await) };
-        let mut reads = stream::iter(small).map(read).buffered(READS_AT_ONCE);
-        while let Some((recipient, read)) = reads.next().await {
-            if read?.counters.credited == 0 {
+        let small = Vec::from_iter(small);
+        let reads = match small[..] {
+            [only] => vec![self.client.read(only).await?],
+            _ => self.client.read_many(&small).await?,
+        };
+        for (recipient, read) in small.into_iter().zip(reads) {
+            if read.counters.credited == 0 {
                 let reserve = format_money(reserve, network);
                 return Err(Error::RecipientUnopened { recipient, reserve });
             }
