@@ -1,6 +1,6 @@
 # F26: an old folder paid again, and a restored holder signed a rival
 
-> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed,** but for a machine that has rebooted, which is [K4](K4-a-restore-signs-a-rival.md).
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -14,8 +14,20 @@ A second model checked this argument. It holds for a restore of the whole machin
 
 **Cost.** Two devices that queue the same payment on purpose need `finish --not-paid-before`.
 
-**Test.** `a_queued_payment_with_no_key_is_held_back_if_another_copy_has_made_its_like`, in `crates/client/tests/sdk/once.rs`. Beside it, `an_offline_folder_that_is_put_back_from_a_backup_signs_no_rival` is expected to fail.
+**Test.** `a_queued_payment_with_no_key_is_held_back_if_another_copy_has_made_its_like`, in `crates/client/tests/sdk/once.rs`. Beside it, `an_offline_folder_that_is_put_back_from_a_backup_signs_no_rival` is for the second part.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof does not cover a folder that is put back without its machine.
 
 [One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for a folder that is put back on a running machine.
+
+## A folder that is put back on a running machine
+
+Each slot that an offline wallet or a holder gives away is now also a private file in `/dev/shm`, with the transfer in it (`wallet/offline/witness.rs`). A folder that lacks the slot finds the file, refuses the rival, and gives the earlier transfer back.
+The file has two names: one from a random id in the folder, which any copy keeps, and one from the folder's path, for a backup that is older than the id.
+
+One name for the account alone was rejected. Holders who rehearse on one machine would then share their slots, and one's abandoned part would bar the others.
+
+**What it cost.** 8 KB of memory for each signature, until the reboot.
+
+**What is left, for a second reader.** A machine with no network has its disk, its memory and the draft. After a reboot, or a logout that clears shared memory, with the folder put back, the first two are those of a machine that never signed. The draft's maker need not know of a transfer that nobody has sent. So it must sign.
+A system with no `/dev/shm` is always in that state. So is a backup from before the id that is put in another place.

@@ -21,3 +21,12 @@ Nothing.
 ## Tests
 
 `a_replaced_holder_takes_nothing_even_with_anothers_old_backup`, in `crates/cli/tests/signing/holders.rs`, is expected to fail.
+
+## The proof, for a second reader
+
+**Claim.** While validators take any transfer that verifies under the account's address, no ceremony that keeps the address can stop a threshold of old folders from paying.
+
+**Proof.** Before the ceremony, those folders could make a valid signature for any transfer, with no other input, since that is what a threshold of offline holders is for. The ceremony changes neither their bytes nor the check that validators make. So they still can.
+
+**What it does not prove.** A ledger on which an account can change its key escapes it. That changes the rules of voting, and what an address means to every verifier of a receipt, and was not built.
+So does a share that cannot be copied, as in an HSM. A replacement that always moved the money would escape it for that money, but not for what is later paid to the old address. The guide offers that by hand.

@@ -32,7 +32,7 @@ pub enum Error {
     Altered(String),
     #[error(
         "this holder's nonce for the request is gone: it was used or replaced, the folder was copied, or the machine \
-         was restarted. Nothing was signed; start again from the draft"
+         was restarted, or its clock was set. Nothing was signed; start again from the draft"
     )]
     NonceGone,
     #[error(

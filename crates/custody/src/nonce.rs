@@ -2,16 +2,19 @@
 //!
 //! The nonce is sealed with the share, where a backup or a disk image would bring it back. So it counts only beside its
 //! *ticket*, which is on no disk: an empty file in shared memory. That is destroyed before the nonce is used, and
-//! by any reboot. Only a snapshot of a running machine's memory brings one back.
+//! by any reboot. Only a snapshot of a running machine's memory brings one back, and then the ticket is void as soon as
+//! that machine's clock has been put right.
 
 use crate::{Error, card::digest};
 use lantern_protocol::Digest;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File},
     io,
     os::unix::fs::MetadataExt as _,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 const MEMORY: &str = "/dev/shm";
@@ -21,6 +24,8 @@ const TMPFS_MAGIC: i128 = 0x0102_1994;
 pub(crate) struct Ticket {
     path: PathBuf,
     stamp: Digest,
+    /// When the machine had booted, by its clock as it was then.
+    booted_at: Option<u64>,
 }
 
 impl Ticket {
@@ -38,11 +43,19 @@ impl Ticket {
             stamp(&path, folder)
         };
         let stamp = create().map_err(|error| Error::File(MEMORY.into(), error))?;
-        Ok(Self { path, stamp })
+        Ok(Self {
+            path,
+            stamp,
+            booted_at: Some(booted_at()),
+        })
     }
 
     pub fn is_good(&self, folder: &Path) -> bool {
-        stamp(&self.path, folder).is_ok_and(|found| found == self.stamp)
+        // Each reading is rounded to a second.
+        let has_jumped = self
+            .booted_at
+            .is_some_and(|then| then.abs_diff(booted_at()) > 2);
+        !has_jumped && stamp(&self.path, folder).is_ok_and(|found| found == self.stamp)
     }
 
     /// Succeeds at most once.
@@ -52,6 +65,12 @@ impl Ticket {
     }
 }
 
+/// In seconds since 1970. It moves only when the clock is set, and neither with sleep nor with NTP's slewing.
+fn booted_at() -> u64 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    (now.as_secs()).saturating_sub(clock_gettime(ClockId::Boottime).tv_sec as u64)
+}
+
 /// What no copy of the ticket or of the folder keeps.
 fn stamp(ticket: &Path, folder: &Path) -> io::Result<Digest> {
     let (ticket, folder) = (ticket.symlink_metadata()?, folder.metadata()?);
@@ -59,4 +78,16 @@ fn stamp(ticket: &Path, folder: &Path) -> io::Result<Digest> {
         (ticket.ino(), ticket.ctime(), ticket.ctime_nsec()),
         (folder.dev(), folder.ino()),
     )))
+}
+
+/// Bug Z660. A resumed snapshot has not run for as long as its clock has moved.
+#[test]
+fn a_ticket_is_void_once_the_clock_has_jumped() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut ticket = Ticket::issue(folder.path()).unwrap();
+    let issued = ticket.booted_at;
+    ticket.booted_at = issued.map(|time| time - 60);
+    assert!(matches!(ticket.spend(folder.path()), Err(Error::NonceGone)));
+    ticket.booted_at = issued;
+    ticket.spend(folder.path()).unwrap();
 }

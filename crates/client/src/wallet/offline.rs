@@ -6,6 +6,7 @@
 
 mod history;
 mod thaw;
+mod witness;
 
 use super::{
     KeyFile,
@@ -21,6 +22,7 @@ use lantern_protocol::{
 use lantern_wallet_rules::{Asked, Row, Till};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range, path::Path};
+use witness::{MEMORY, Witness};
 
 const PASSED: Error = Error::BadDraft("the draft is for a slot that this wallet has passed");
 
@@ -197,6 +199,7 @@ pub struct OfflineWallet {
     network: Network,
     file: KeyFile,
     outbox: Outbox,
+    witness: Witness,
     not_paid_before: bool,
 }
 
@@ -205,6 +208,7 @@ impl OfflineWallet {
     pub fn open(folder: &Path, network: Network) -> Result<Self, Error> {
         let (file, outbox) = super::open_folder(folder, &network)?;
         Ok(Self {
+            witness: Witness::of(folder, &network).map_err(|it| Error::File(folder.into(), it))?,
             network,
             file,
             outbox,
@@ -254,11 +258,18 @@ impl OfflineWallet {
         }
         let counters = draft.check(&self.network)?;
 
+        let witness = &self.witness;
+        let unusable = |error| Error::File(MEMORY.into(), error);
+        let check_witness = || match witness.recall(transfer.slot()).map_err(unusable)? {
+            Some(earlier) if earlier.transfer != transfer => Err(Error::SlotTaken(earlier.into())),
+            _ => Ok(()),
+        };
+
         self.outbox.transact(|books| {
             match books.by_sequence(transfer.sequence)? {
                 Some(sent) if sent.signed.transfer == transfer => return Ok(()),
                 Some(sent) => return Err(Error::SlotTaken(Box::new(sent.signed))),
-                None => {}
+                None => check_witness()?,
             }
             if paid_as_link(
                 &books,
@@ -288,6 +299,9 @@ impl OfflineWallet {
             }
             let tally = draft.tally_after(&self.network, &counters, ours)?;
             if let Some(row) = row {
+                // A copy of the folder may be signing at this moment.
+                witness.note(&row).map_err(unusable)?;
+                check_witness()?;
                 books.insert(None, &row)?;
                 books.set_tally(tally)?;
                 // Whoever is given it sends it. No later payment from this folder does.

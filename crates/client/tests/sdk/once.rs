@@ -210,22 +210,38 @@ async fn a_queued_payment_with_no_key_is_held_back_if_another_copy_has_made_its_
     assert_eq!(times_paid(&scene, 100), 2);
 }
 
-/// What is left of bug F26. A holder keeps its slots in this same outbox.
+/// Bug F26. A holder keeps its slots in this same way. One backup is older than the first signing, and goes back in place.
+/// The other is used from another folder.
 #[tokio::test]
-#[should_panic(expected = "it signed a rival")]
 async fn an_offline_folder_that_is_put_back_from_a_backup_signs_no_rival() {
-    let scene = Scene::new();
-    let (backup, _folder) = scene.restore().await;
-    scene
-        .open(&[Honest])
-        .await
-        .sign(&[bill(20, None)])
-        .await
-        .unwrap();
-    assert!(
-        sign_offline(&scene, &backup).await.is_err(),
-        "it signed a rival"
-    );
+    for is_in_place in [true, false] {
+        let scene = Scene::new();
+        let client = scene.fake.client(&[Honest]).await;
+        let (folder, backup) = (scene.folder.path(), tempfile::tempdir().unwrap());
+        let open = |folder: &_| OfflineWallet::open(folder, scene.fake.network.clone()).unwrap();
+        let copy = |from: &std::path::Path, to: &std::path::Path| {
+            for file in std::fs::read_dir(to).unwrap() {
+                std::fs::remove_file(file.unwrap().path()).unwrap();
+            }
+            for file in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+                std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
+            }
+        };
+        if !is_in_place {
+            open(folder);
+        }
+        copy(folder, backup.path());
+        let sender = lantern_client::KeyFile::load(folder).unwrap().address();
+        let draft = async |amount| client.draft(sender, &bill(amount, None)).await.unwrap();
+        let signed = open(folder).sign(&draft(20).await, "").unwrap();
+
+        copy(backup.path(), folder);
+        let mut restored = open(if is_in_place { folder } else { backup.path() });
+        let rival = restored.sign(&draft(100).await, "");
+        let is_refused = matches!(rival, Err(Error::SlotTaken(earlier)) if *earlier == signed);
+        assert!(is_refused, "it signed a rival");
+        assert_eq!(restored.sign(&draft(20).await, "").unwrap(), signed);
+    }
 }
 
 /// Bug F12.
