@@ -168,7 +168,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z47](Z47-an-indexers-cursor-skips.md) |  | An indexer's cursor that skips leaves a wallet unsure for good | Fixed |
 | [Z48](Z48-a-stored-cursor-hides-a-payment.md) |  | A liar's cursor that was stored hides a payment | Fixed |
 | [Z49](Z49-finish-fails-while-pending.md) |  | `lantern finish` reports a failure while a payment is pending | Fixed |
-| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | A limit in part; the rest is open |
+| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Partly fixed |
 | [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
 | [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |
 | [Z53](Z53-a-payout-whose-slot-was-taken.md) |  | A restore drops a payout whose slot was taken | Fixed |
@@ -220,7 +220,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z115](Z115-a-rehearsal-reaches-production.md) |  | A payout that was asked of a copy of the service is paid by the original | Fixed |
 | [Z116](Z116-a-cancelled-sweep-is-sent.md) |  | An automatic sweep that was cancelled is sent after a restore | Fixed |
 | [Z117](Z117-an-opening-balance-counted-twice.md) |  | A new shop's balance counts its opening balance twice | Fixed |
-| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | A limit in part; the rest is open |
+| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and comes back to its old machine without its data, denies what it did on the new one | Fixed, but for a limit |
 | [Z119](Z119-an-old-disk-forgets-an-instance.md) |  | An old disk forgets a second instance, and denies its invoices | Fixed |
 | [Z120](Z120-finish-hides-a-beaten-payment.md) |  | `finish` succeeds, and never says that a payment was beaten | Fixed |
 | [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |
@@ -422,7 +422,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [F23](F23-an-interrupted-payment-is-sent.md) | 1 | after Ctrl-C at a till, the next payment sent the abandoned one | Fixed |
 | [F24](F24-a-copy-corrupts-the-outbox.md) | 1 | a program that copied its own folder corrupted the outbox | Fixed |
 | [F25](F25-an-id-is-void-for-ever.md) | 2 | an id was `void` for ever in a restored folder | Fixed |
-| [F26](F26-an-old-folder-pays-again.md) | 2 | an old folder paid again, and a restored holder signed a rival | A limit in part; the rest is open |
+| [F26](F26-an-old-folder-pays-again.md) | 2 | an old folder paid again, and a restored holder signed a rival | Fixed, but for a limit |
 | [F27](F27-the-wallet-of-8cf3c353-is-wrong.md) | 2 | The wallet of `8cf3c353` is wrong after a thaw | Open |
 | [F28](F28-an-hsm-signs-a-row-that.md) | 2 | An HSM signs a row that was changed in the outbox | Fixed |
 | [F29](F29-lantern-join-follows-redirects-and-prints.md) | 2 | `lantern join` follows redirects, and prints a gateway's control characters | Fixed |
@@ -496,10 +496,10 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U2](U2-a-twin-goes-unnoticed.md) | 1 | With no anchor, a twin votes beside the validator, and nothing notices | Fixed in version 2 |
 | [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | A limit in part; the rest is open |
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
-| [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | A limit in part; the rest is open |
+| [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | A limit |
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed in version 2 |
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Partly fixed |
-| [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | A limit in part; the rest is open |
+| [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | Fixed, but for a limit |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
 | [U9](U9-going-back-to-the-first-release.md) | 2 | going back to 0.1.0 can spend money twice | Open |
 | [U10](U10-prune-left-one-copy.md) | 2 | `prune` left one indexer with the only copy of a receipt | Fixed |
@@ -884,7 +884,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3301 to Z3306, Z3311 to Z3313, Z3315](Z3301-a-setting-left-out-chooses-the-risk.md) | 2 | A setting that is left out chooses the unsafe way | Fixed |
 | [Z3104, Z3110](Z3104-anything-else-becomes-a-path.md) | 2 | Whatever is no known URL becomes a path | Fixed |
 | [Z3111](Z3111-answers-may-be-cached.md) | 2 | The gateway's answers do not forbid caching | Fixed |
-| [Z3109](Z3109-proxy-variables.md) | 3 | Proxy variables are obeyed where they harm, and ignored where they are needed | Partly fixed |
+| [Z3109](Z3109-proxy-variables.md) | 3 | Proxy variables are obeyed where they harm, and ignored where they are needed | Fixed |
 | [Z3114](Z3114-two-more-urls.md) | 3 | Two more URLs work only in `psql` | Partly fixed |
 | [Z3501](Z3501-the-feed-collapses.md) | 1 | The payment feed collapsed under load, and stayed so | Fixed |
 | [Z3502](Z3502-a-slow-sibling.md) | 2 | A slow gateway held up its share of every sibling's senders | Fixed |

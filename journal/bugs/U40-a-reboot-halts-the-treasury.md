@@ -12,3 +12,13 @@ Likewise, a log that cannot be read, in a table or at another instance, may hold
 **Test.** `a_service_with_its_log_in_files_signs_after_a_reboot`, in [`machines.rs`](../../crates/merchant/tests/service/machines.rs), is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since a mark of the log that validators kept would tell a reboot from a snapshot, though the wait for a log that is out of reach is sound.
+
+## After call-offs
+
+A snapshot no longer sends a payout that was called `cancelled` ([call-offs](../decisions/call-offs.md)). The halt was kept, since three other things that the service acknowledges are still only on that disk:
+
+- **A halt.** An operator halts because an API key is stolen, and the machine boots from a snapshot. To sign then sends the thief's pending payouts. A halt cannot wait for a mark on the ledger, since it must work when nothing may be signed.
+- **A run that only a gateway holds.** To make it worthless takes a new lane, and so a reserve and one of a bounded number of lanes, at every reboot.
+- **An invoice.** Only the resumption ends `may_be_forgotten`. With no operator, that would have to last for ever after any reboot.
+
+The first is Z50's proof, with "halt" for "cancellation". The table needs no operator.

@@ -1,6 +1,6 @@
 # U5: Two copies of a merchant service can sign for one slot
 
-> 2027-01-09, `619b9194`. Rank 1. **A limit in part,** for what [is left](#what-is-left). The rest is open.
+> 2027-01-09, `619b9194`. Rank 1. **A limit,** for clones of running machines. A promotion is [mended](#a-promotion).
 
 **Found by** a model, as a tester of `619b9194`, among the limits that the documents admitted.
 
@@ -46,3 +46,13 @@ A side could claim the account anew whenever it sees a promotion. But a copy tha
 **Two services have one key, and a table each.** They are two wallets with one key, which is [W27](W27-two-devices-split-the-votes.md), and are listed there.
 
 A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for two primaries that come of a promotion.
+
+## A promotion
+
+The log now notes its server's timeline, and no other entry goes in on a timeline that it has not noted: the statement that appends checks that itself (`books/timelines.rs`). The entry that notes a new one halts signing.
+So the promoted side signs nothing new until an operator resumes, while the old primary's side goes on. Two replicas that are both promoted both halt.
+
+**What it cost.** An operator after each failover of the table. Sales go on. A server that has no `pg_current_wal_lsn` cannot hold the table, as it cannot hold an anchor.
+A copy of the server's files that starts with no promotion keeps its timeline, and counts as a clone.
+
+**Test.** `signing_halts_once_when_the_tables_replica_is_promoted`, in [`table.rs`](../../crates/merchant/tests/service/table.rs). A function stands for the new timeline, since the server is shared.

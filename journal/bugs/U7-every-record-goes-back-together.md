@@ -1,6 +1,6 @@
 # U7: A merchant service notices nothing if all its records go back together
 
-> 2027-01-09, `619b9194`. Rank 1. **Open.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed** for payouts, by [call-offs](../decisions/call-offs.md), but for [what is left of Z50](Z50-snapshot-of-the-whole-machine.md#what-is-left). For invoices it is a limit.
 
 **Found by** a model, as a tester of `619b9194`, among the limits that the documents admitted.
 
@@ -11,7 +11,7 @@
 **A second case** could be closed. With two instances whose logs are in files, PostgreSQL's memory is snapshotted and reverted within 4 s, while the instance that wrote is stopped. The other then does not wait for it.
 Refusing a second instance with no table ends that. It was not done: it stops every such service at the upgrade, and most fault tests of restores would have to be replaced. This case has no test.
 
-**Test.** `a_cancellation_is_lost_if_the_table_the_books_and_the_disk_all_go_back`, in [`table.rs`](../../crates/merchant/tests/service/table.rs), passes only while the first case is open.
+**Test.** `a_cancellation_holds_though_the_table_the_books_and_the_disk_all_go_back`, in [`table.rs`](../../crates/merchant/tests/service/table.rs), showed the payout pending again before call-offs.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since it is our choice that a cancellation leaves no mark with validators, and the second case has no proof.
 

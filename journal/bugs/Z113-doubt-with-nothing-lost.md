@@ -22,9 +22,11 @@ The treasury still halts, with a reason of its own. One machine cannot tell whet
 Such a start reads the log's last 8 MiB once more.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `a_tail_that_brings_back_everything_leaves_nothing_in_doubt` failed before the fix. `a_tail_with_a_hole_hides_no_loss` and `the_tail_outlasts_one_turn_and_admits_what_a_second_has_dropped` show that a real loss is still admitted. The first failed with the break ignored.
+In `crates/merchant/tests/service/machines.rs`, `a_tail_that_brings_back_everything_leaves_no_record_in_doubt` failed before the fix. `a_tail_with_a_hole_hides_no_loss` and `the_tail_outlasts_one_turn_and_admits_what_a_second_has_dropped` show that a real loss is still admitted. The first failed with the break ignored.
 The service's tests passed on both databases. The act passed with seeds 1, 2 and 3, and `-faulty dark`, but for the usual excuse of `P8/undecided`. A real service with 9 MB of log answered everything after a restore within its tail, and admitted the loss after one beyond it.
 
 ## The independent attack
 With two instances on PostgreSQL it found [Z119](Z119-an-old-disk-forgets-an-instance.md), and it reproduced Z118.
 The tail lacks the notes of absences too, which is [Z149](Z149-an-old-disk-brings-back-an-absence.md).
+
+[Z118's cure](Z118-a-log-that-was-used-elsewhere.md#the-cure) later dropped the minute. Waiting payouts are still answered, and unknown ids get `may_be_forgotten` until the resumption.

@@ -1,6 +1,6 @@
 # Z118: A service that moved, and comes back to its old machine without its data, denies what it did on the new one
 
-> 2027-01-02, `f38c1b5`. **Open.** That is for a log in files, which the rest of this page is about. [A send log in a shared table](../decisions/a-shared-send-log.md) mends it, and the tests below pass with one.
+> 2027-01-02, `f38c1b5`. **Fixed,** but for the limit that a second reader accepted. See [the last section](#the-cure).
 
 ## How it showed
 A service is moved to another machine, makes an invoice there, and cancels a payout. It comes back to the first machine, which has not rebooted, with a send log and a database from before the move.
@@ -36,7 +36,7 @@ A restore of the send log that the tail mends now leaves older payouts unanswere
 An unknown id costs up to five more small queries.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `a_tail_that_ended_long_ago_does_not_vouch_for_the_time_since` and `an_invoice_that_a_payment_names_is_not_denied` failed without their rules, on both databases.
+In `crates/merchant/tests/service/machines.rs`, `a_tail_does_not_vouch_for_the_time_since` and `an_invoice_that_a_payment_names_is_not_denied` failed without their rules, on both databases.
 `a_log_that_was_left_behind_denies_nothing` is expected to fail. It first checks that the log, the witness, the tail and the ledger are just as they were left. `what_was_done_on_another_machine_is_not_denied` is the second case, and is expected to fail too.
 
 With real processes on SQLite, and a second tmpfs for the other machine's memory, `bbf38ff` gave 404 after 61 s elsewhere. The fix gave `may_be_forgotten`, and `catching_up` for the payout. After a few seconds elsewhere it still gave 404.
@@ -66,3 +66,12 @@ Unlike there, Y can tell that it holds a copy, so it could refuse to cancel unti
 **The second case is not a limit.** A move, work and a restore of the log within one minute deny an invoice. That minute is our choice between this and [Z113](Z113-doubt-with-nothing-lost.md), and it stays a known issue.
 
 A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for sending a payout that was called `cancelled`.
+
+## The cure
+
+The first machine now learns of a cancellation from its [call-off](../decisions/call-offs.md), and `a_cancellation_on_another_machine_holds_on_the_first` passes.
+
+**The minute is gone.** Any log that its tail has mended is a possible loss, so an unknown id gets `may_be_forgotten` until the operator resumes. That no longer brings back [Z113](Z113-doubt-with-nothing-lost.md): a payout that another machine paid or cancelled is on the ledger, so those that wait are answered.
+The price is that resuming after such a restore opens a lane. `a_tail_does_not_vouch_for_the_time_since` no longer ages its tail.
+
+A log that is started just as it was left still denies an invoice that was made elsewhere, and so does a service with no key, which has no halt to end a doubt.

@@ -1,6 +1,6 @@
 # Z50: A snapshot that takes the database and the send log back together goes unnoticed
 
-> 2027-01-02, `dc35bdc`. **Open.** That is for a log in files, which the rest of this page is about. [A send log in a shared table](../decisions/a-shared-send-log.md) mends it, and the tests below pass with one.
+> 2027-01-02, `dc35bdc`. **Partly fixed.** [A shared table](../decisions/a-shared-send-log.md) mends it. With a log in files, [call-offs](../decisions/call-offs.md) mend it for payouts, but for [what is left](#what-is-left). The rest of this page is from before them.
 
 ## How it showed
 A payout is cancelled, and the machine's disk is put back as it was before. The payout is sent. A slot whose transfer only a gateway holds is signed again.
@@ -78,3 +78,13 @@ For a disk alone, read "switched off" for "paused". There the service gives up 2
 **What it does not prove.** A mark that is sent when the link is up, with no wait, would catch most real rollbacks. The proof says that it cannot catch all, so no promise could rest on it. Whoever can reach another machine at each write has the table, which does give 3.
 
 A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for sending a payout that was called `cancelled`.
+
+## What is left
+
+With [call-offs](../decisions/call-offs.md), the service gives up the first premise of that proof: it holds a payout at once, and says `cancelled` only once the ledger has that. `a_cancellation_holds_though_a_trusted_disk_goes_back` was expected to fail, and now passes.
+Every record must go back, and then one of these must happen too. None has a test.
+
+1. **The call-off's receipt is gone, and an operator writes it off.** The books then never learn what it named. They halt, and the guide says to cancel again before resuming.
+2. **The snapshot has the service's memory, and it signs on a read from before the call-off.** It must be given that read again, by a gateway that kept it, or have had it in hand. Its run then begins at a slot that is taken, but goes on beyond that.
+   The call-off queues behind all older payouts, so the same read with the same requests gives no run that reaches further. But requests or approvals that come after the restore can lengthen it. To fill all 4,096 slots that a run can have would close this, for 4,096 transfers at each cancellation.
+3. **Release 0.2.0 cancelled it,** and so sent no call-off.

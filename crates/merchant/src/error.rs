@@ -81,6 +81,12 @@ pub enum Error {
     /// What a form was drawn from has changed.
     #[error("Nothing was done, since this has changed after the page was drawn. Open it again.")]
     Outdated,
+    /// A payout's call-off is not yet confirmed.
+    #[error(
+        "The service will not sign this payout, but the network has yet to confirm that. It needs a quorum, one unit \
+         to spend, and no halt."
+    )]
+    Cancelling,
     /// A payout can no longer be taken back.
     #[error("{0}")]
     NotCancellable(&'static str),
@@ -135,6 +141,11 @@ impl Error {
                 503,
                 "catching_up",
                 "Send it again in a moment. If this lasts, see /v1/treasury.",
+            ),
+            Self::Cancelling => (
+                503,
+                "cancelling",
+                "Give no money back yet. Send it again later, or wait for `payout.cancelled`.",
             ),
             Self::NotFound(_) => (404, "not_found", "Check the id."),
             Self::MayBeForgotten(_) => (

@@ -1,7 +1,7 @@
 //! What the API and the dashboard can ask for, and who may.
 
 use crate::{
-    Error, Invoice, Merchant, Payout, PayoutKind, Scope, Terms, Vouched,
+    Error, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Terms, Vouched,
     answers::{Answered, patiently},
     books::{Order, PAGE, RefundOrder, Resuming},
     caller::Caller,
@@ -174,12 +174,27 @@ impl Merchant {
         }
     }
 
-    /// Takes back a payout that has not been signed.
+    /// Calls off a payout that has not been signed, and waits a little for the network to confirm that.
     pub(crate) async fn cancel_payout(&self, caller: &Caller, id: &str) -> Result<Payout, Error> {
         let payout: Payout = self.look_up(id).await?;
         caller.needs(&[scope_of(&payout), Scope::Approve])?;
         self.wallet()?;
-        patiently(|| self.books.cancel_payout(payout.id, caller.name())).await
+        let held = patiently(|| self.books.cancel_payout(payout.id, caller.name())).await?;
+        let ended = || async {
+            let payout: Payout = self.look_up(id).await?;
+            let is_halted = self.books.standing().await?.treasury.halted.is_some();
+            (payout.status != PayoutStatus::Cancelling || is_halted)
+                .then_some(payout)
+                .ok_or(Error::CatchingUp)
+        };
+        let payout = patiently(ended).await.unwrap_or(held);
+        match payout.status {
+            PayoutStatus::Cancelling | PayoutStatus::Cancelled => Ok(payout),
+            PayoutStatus::Signed | PayoutStatus::Confirmed => Err(Error::NotCancellable(
+                "Another copy of the service has signed it.",
+            )),
+            _ => Err(Error::CatchingUp),
+        }
     }
 }
 

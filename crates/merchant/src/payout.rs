@@ -6,7 +6,10 @@
 //!         │              ▼   │
 //!         │          awaiting_funds
 //!         ▼              │
-//!     cancelled ◀────────┘  (from any status before `signed`)
+//!     cancelling ◀───────┘  (from any status before `signed`)
+//!         │
+//!         ▼
+//!     cancelled             (once the network has its call-off)
 //! ```
 //!
 //! A payout's id is a hash of its idempotency key, and its transfer carries the id as its reference. So the
@@ -47,7 +50,7 @@ pub enum PayoutKind {
     Discovered,
     /// It stands for transfers whose receipts could not be found. Only their sum is known.
     WrittenOff,
-    /// The treasury sent it to its own account or stake: to prove a slot, open a lane, take back what that held, or buy depth.
+    /// The treasury sent it to its own account or stake: to prove a slot, call off a payout, open a lane, take back what that held, or buy depth.
     Upkeep,
 }
 
@@ -66,6 +69,8 @@ pub enum PayoutStatus {
     Signed,
     /// The recipient has the money.
     Confirmed,
+    /// The service will not sign it, and is putting that on the ledger. Give no money back yet.
+    Cancelling,
     /// It was never sent, and never will be.
     Cancelled,
 }
@@ -200,6 +205,19 @@ impl Payout {
         reference.0.starts_with(&ID_PREFIX)
     }
 
+    /// The id of the call-off of the payout with `id`, and the other way round (`books/call_offs.rs`).
+    pub(crate) fn counterpart(mut id: Reference) -> Reference {
+        for byte in &mut id.0[ID_PREFIX.len()..] {
+            *byte = !*byte;
+        }
+        id
+    }
+
+    /// Whether it is one unit that the treasury pays itself, as a call-off is.
+    pub(crate) fn is_own_unit(&self) -> bool {
+        self.kind == PayoutKind::Upkeep && self.amount == 1
+    }
+
     /// The id that `key` had in version 2 of the books, whose refunds keep theirs.
     pub(crate) fn unprefixed_id_of(kind: PayoutKind, key: &str) -> Reference {
         let domain: &[u8] = match kind {
@@ -220,7 +238,10 @@ impl Payout {
 
     /// Whether it is neither confirmed nor cancelled.
     pub fn is_pending(&self) -> bool {
-        self.is_cancellable() || self.status == PayoutStatus::Signed
+        !matches!(
+            self.status,
+            PayoutStatus::Confirmed | PayoutStatus::Cancelled
+        )
     }
 
     /// Whether a slot that was written off may have paid it, and nobody has said if it did.

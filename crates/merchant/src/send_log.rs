@@ -93,6 +93,9 @@ pub struct Entry {
     /// In a table, where an operator has vouched for the books.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub beginning: Option<Beginning>,
+    /// In a table, its server's timeline, if that is news (`books/timelines.rs`).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeline: Option<String>,
     /// Whether signing is halted, if that is news to the log.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub switch: Option<Switch>,
@@ -197,7 +200,10 @@ impl Switch {
 
 impl Entry {
     pub fn is_empty(&self) -> bool {
-        let has_news = self.switch.is_some() || self.instances.is_some() || self.opening.is_some();
+        let has_news = self.switch.is_some()
+            || self.timeline.is_some()
+            || self.instances.is_some()
+            || self.opening.is_some();
         let has_duties = self.refund_late.is_some() || !self.undelivered.is_empty();
         !self.has_records() && !has_news && !has_duties && !self.is_loss && self.marks.is_empty()
     }
@@ -238,6 +244,7 @@ impl Entry {
         }
         self.refund_late = self.refund_late.max(next.refund_late);
         self.switch = next.switch.or(self.switch);
+        self.timeline = next.timeline.or(self.timeline);
         self.instances = next.instances.or(self.instances);
         self.opening = next.opening.or(self.opening);
         self
@@ -265,8 +272,6 @@ pub struct SendLog {
     pub first_end: u64,
     /// Whether it was old, and its tail has brought back all that it had lost.
     pub is_mended: bool,
-    /// Whether that tail ended so long ago that the log may have gone on elsewhere.
-    pub may_have_moved: bool,
     /// Whether it has ever had a witness.
     pub was_witnessed: bool,
     witnesses: Witnesses,
@@ -338,7 +343,6 @@ impl SendLog {
             verdict: Verdict::Unknown,
             first_end: end,
             is_mended: false,
-            may_have_moved: false,
             was_witnessed,
             witnesses,
             witness: None,
@@ -401,7 +405,6 @@ impl SendLog {
             && reached == Some(self.end)
             && self.witnesses.ended_at(&self.instance, self.mark());
         if self.is_mended {
-            self.may_have_moved = !tail.is_fresh();
             replace(folder, MENDED, IN_FULL)?;
         } else if tail.add(&Echo::Break).is_err() {
             tail.clear();

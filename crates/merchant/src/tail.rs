@@ -2,7 +2,7 @@
 //!
 //! When a disk goes back under a machine that keeps running, the witness shows the loss, and the tail brings back what
 //! it can. Nothing waits for it, so it may have holes. If it has none from the log's end to the witness's mark, nothing
-//! that this machine logged is lost. The treasury halts all the same.
+//! that this machine logged is lost. The treasury halts all the same, since the log may have gone on elsewhere.
 
 use crate::private_file::open_private;
 use serde::{Deserialize, Serialize};
@@ -11,14 +11,10 @@ use std::{
     io::{self, Read as _},
     os::unix::fs::FileExt as _,
     path::PathBuf,
-    time::{Duration, SystemTime},
 };
 
 /// Once the newer file is this long, it replaces the older.
 const LENGTH: u64 = 4 << 20;
-
-/// Moving a service to another machine, using it there, and restoring it on the first is taken to need longer than this.
-const SHORTEST_MOVE: Duration = Duration::from_secs(60);
 
 /// One write to the log.
 #[derive(Serialize, Deserialize)]
@@ -58,14 +54,6 @@ impl Tail {
             file.and_then(|mut file| file.read_to_end(&mut bytes)).ok();
         }
         bytes
-    }
-
-    /// Whether it was written to so lately that its log cannot have been used on another machine since.
-    pub fn is_fresh(&self) -> bool {
-        let written = fs::metadata(&self.newer).and_then(|file| file.modified());
-        // The clock may have been set back.
-        let age = |time: SystemTime| time.elapsed().unwrap_or_else(|ahead| ahead.duration());
-        written.is_ok_and(|time| age(time) < SHORTEST_MOVE)
     }
 
     pub fn clear(&self) {

@@ -63,10 +63,9 @@ async fn what_was_acknowledged_or_sent_survives_a_power_cut_in_the_books_and_in_
     let cancel = format!("/v1/invoices/{dropped}/cancel");
     shop.insist(&cancel, "k", json!({})).await;
     let cancelled = shop.withdraw("too much", 50_000).await;
-    let answer = shop
-        .insist(&format!("{cancelled}/cancel"), "k", json!({}))
+    shop.insist(&format!("{cancelled}/cancel"), "k", json!({}))
         .await;
-    assert_eq!(answer["status"], "cancelled");
+    shop.once(&cancelled, "status", "cancelled").await;
     // A gateway has this transfer, and no validator does.
     shop.committee.holds_transfers.send_replace(true);
     let signed = shop.withdraw("sent", 300).await;
@@ -82,7 +81,10 @@ async fn what_was_acknowledged_or_sent_survives_a_power_cut_in_the_books_and_in_
     let images = disk.cuts().after;
     for image in &images {
         assert_eq!(statuses(image, "invoices").await, ["expired", "paid"]);
-        assert_eq!(statuses(image, "payouts").await, ["cancelled", "signed"]);
+        assert_eq!(
+            statuses(image, "payouts").await,
+            ["cancelled", "confirmed", "signed"]
+        );
     }
 
     // The send log alone, with no feed to bring the payments again.

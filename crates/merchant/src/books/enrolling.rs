@@ -33,7 +33,9 @@ impl Table {
             beginning: Some(Beginning::default()),
             ..Entry::default()
         };
-        self.append(&end.vouched_after(0), &first).await.map(drop)
+        self.append(&end.vouched_after(0), &first, None)
+            .await
+            .map(drop)
     }
 
     /// Appends what `log` still has, after `head`. Says from which position on that is all of it.
@@ -62,7 +64,7 @@ impl Table {
                 instances: None,
                 ..stretch
             };
-            *head = self.append_in(db, head, &entry).await?;
+            *head = self.append_in(db, head, &entry, None).await?;
             // Files that have been deleted need no row.
             stretch = loop {
                 if cursor.position >= log.end() {
@@ -126,12 +128,12 @@ impl Books {
             is_loss: write.inner.is_halted_for_loss().await?,
             ..Entry::default()
         };
-        let head = table.append_in(&mut db, &head, &last).await?;
+        let head = table.append_in(&mut db, &head, &last, None).await?;
         sql::in_time(db.commit()).await.map_err(Error::Table)?;
 
         Place {
             head,
-            lacks_entries: false,
+            ..Place::default()
         }
         .store(&mut write.inner.db)
         .await?;

@@ -31,6 +31,17 @@ pub(super) struct Place {
     pub head: Head,
     /// Whether they needed entries that it lacks. The halt waits for its end, or a later entry could resume.
     pub lacks_entries: bool,
+    /// The latest timeline that those rows name.
+    #[serde(default)]
+    pub timeline: Option<String>,
+}
+
+/// What must be done before the books can be written to.
+pub(super) enum Lag {
+    /// They lack some of the log.
+    Entries,
+    /// The table's server is on this timeline, which the log has yet to note.
+    Timeline(String),
 }
 
 impl Place {
@@ -65,6 +76,7 @@ impl Books {
             let Place {
                 head,
                 lacks_entries,
+                ..
             } = place.unwrap_or_default();
             if lacks_entries || head.position < end.position {
                 return Ok(false);
@@ -112,6 +124,8 @@ impl Books {
                 let mut write = PayoutWrite::within(self.begin().await?).await?;
                 write.inner.is_logged = true;
                 write.inner.place.lacks_entries = false;
+                // It halts, so it may go in on any.
+                write.inner.place.timeline = None;
                 write.inner.note_loss(true, true).await?;
                 write.halt(LACKING);
                 write.commit_anyway().await?;
@@ -125,16 +139,17 @@ impl Books {
 }
 
 impl<'a> Write<'a> {
-    /// Whether there is a table, and the books lack some of it.
-    pub(super) async fn lags_table(&mut self) -> Result<bool, Error> {
+    /// How the books lag behind the table, if there is one and they do.
+    pub(super) async fn lag(&mut self) -> Result<Option<Lag>, Error> {
         let Some(table) = &self.books.table else {
-            return Ok(false);
+            return Ok(None);
         };
-        let Place {
-            head,
-            lacks_entries,
-        } = &self.place;
-        Ok(table.end(head).await? != *head || *lacks_entries)
+        let (end, timeline) = table.end_and_timeline(&self.place.head).await?;
+        if end != self.place.head || self.place.lacks_entries {
+            return Ok(Some(Lag::Entries));
+        }
+        let is_noted = self.place.timeline.as_ref() == Some(&timeline);
+        Ok((!is_noted).then_some(Lag::Timeline(timeline)))
     }
 
     /// Appends this write's entry, if there is a table. The books have yet to commit.
@@ -147,7 +162,8 @@ impl<'a> Write<'a> {
         if self.entry.is_empty() {
             return Ok(());
         }
-        self.place.head = table.append(&self.place.head, &self.entry).await?;
+        let Place { head, timeline, .. } = &mut self.place;
+        *head = table.append(head, &self.entry, timeline.as_deref()).await?;
         self.place.store(&mut self.db).await
     }
 
@@ -161,7 +177,9 @@ impl<'a> Write<'a> {
             if let Some(beginning) = entry.beginning.take() {
                 self.place.lacks_entries |= !self.holds_all_before(&beginning);
                 self.forget_instances().await?;
+                self.place.timeline = None;
             }
+            self.place.timeline = entry.timeline.take().or(self.place.timeline.take());
             stretch = stretch.followed_by(entry);
         }
         let own = self.books.instance.iter().map(|id| Instance {

@@ -2,9 +2,9 @@
 //!
 //! What the books and the log have both forgotten cannot be brought back. But the service need not deny it. So it
 //! notes the *loss*, which is certain if a witness showed it or an awaited instance was retired. A reboot, a copied log,
-//! a transfer that no log remembers or a tail that ended long ago only makes it possible, and that ends when the operator resumes.
+//! a transfer that no log remembers or a log that its tail has mended only makes it possible, and that ends when the operator resumes.
 
-use super::{Books, Comparison, Write, sql};
+use super::{Books, Comparison, Write, doubts::MENDED, sql};
 use crate::{
     Error, Invoice, Payout, Status,
     records::{HistoryCursor, Treasury},
@@ -37,6 +37,9 @@ pub struct Loss {
     /// Whether the opening of a lane has been signed since.
     #[serde(default)]
     has_opening: bool,
+    /// Whether only what another machine did can be lost. The ledger has every payout that has ended there.
+    #[serde(skip)]
+    is_elsewhere: bool,
 }
 
 impl Loss {
@@ -63,9 +66,12 @@ impl Loss {
             && invoice.created_at <= self.noticed_at
     }
 
-    /// Whether it may have been shown as cancelled. By resuming, the operator says that it was not.
+    /// Whether it may have been held, or cancelled by a release with no call-offs. By resuming, the operator says that it was not.
     pub fn may_have_revived(&self, payout: &Payout) -> bool {
-        self.is_halted && payout.is_cancellable() && payout.created_at <= self.noticed_at
+        self.is_halted
+            && !self.is_elsewhere
+            && payout.is_cancellable()
+            && payout.created_at <= self.noticed_at
     }
 }
 
@@ -78,6 +84,7 @@ impl Books {
         };
         let Treasury { halted, .. } = sql::only(&mut db).await?;
         loss.is_halted &= halted.is_some();
+        loss.is_elsewhere = halted.as_deref() == Some(MENDED);
         Ok((loss.is_certain || loss.is_halted).then_some(loss))
     }
 
@@ -117,6 +124,7 @@ impl Write<'_> {
             noticed_at,
             is_certain: is_certain || was_certain,
             is_reconciled: false,
+            is_elsewhere: false,
             has_opening: !is_new && earlier.as_ref().is_some_and(|loss| loss.has_opening),
             is_halted: is_new || earlier.is_some_and(|loss| loss.is_halted),
         };

@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, Executor};
 
 /// Each step, with the version that it leads to. Versions 1 and 3 were never released, and cannot be migrated.
-const STEPS: [(u64, &str); 4] = [
+const STEPS: [(u64, &str); 5] = [
     (2, include_str!("../../migrations/2-invoices.sql")),
     (4, include_str!("../../migrations/4-treasury.sql")),
     (5, include_str!("../../migrations/5-recall.sql")),
     (6, include_str!("../../migrations/6-dates.sql")),
+    (7, include_str!("../../migrations/7-call-offs.sql")),
 ];
 
 /// The version that this program reads and writes.

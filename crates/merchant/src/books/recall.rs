@@ -60,7 +60,7 @@ impl Books {
         let has_started = self.check_ins() == 0;
         let mut doubt = None;
         let (mut is_loss_new, mut is_loss_certain) = (false, false);
-        let (mut mended, mut may_have_moved) = (None, false);
+        let mut mended = None;
         for (log, held) in &logs {
             let has_shrunk = log.has_shrunk().await?;
             let is_mended = has_started && log.is_mended && *held <= log.first_end;
@@ -71,7 +71,6 @@ impl Books {
                 continue;
             }
             mended = mended.or(is_mended.then_some(MENDED));
-            may_have_moved |= is_mended && log.may_have_moved;
             let is_marked =
                 note(&mut write.db, COMMANDED).await? || !log.halt_marks().await?.is_empty();
             let at_start = write
@@ -107,7 +106,7 @@ impl Books {
         write.restore(cancelled, &[]).await?;
         // A further restore may have taken the loss, or another instance resumed since it was noted.
         is_for_loss |= halt.as_deref().is_some_and(|halt| DOUBTS.contains(&halt));
-        if doubt.is_some() || may_have_moved || is_for_loss || lacks_entries {
+        if doubt.or(mended).is_some() || is_for_loss || lacks_entries {
             write.inner.note_loss(true, lacks_entries).await?;
         }
         // Resuming after a mere reboot must not also end a halt that the operator has not seen the reason for.

@@ -123,7 +123,9 @@ impl Books {
         };
         let request = request.warned(warning);
         let lines = write.written_off_lines().await?;
-        let refund = write.open(&request, known.as_ref(), &lines)?;
+        let mut refund = write.open(&request, known.as_ref(), &lines)?;
+        write.heed_call_offs().await?;
+        write.refresh(&mut refund);
         write.commit().await?;
         Ok(refund)
     }

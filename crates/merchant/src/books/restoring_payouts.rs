@@ -13,9 +13,10 @@ use std::collections::{BTreeSet, HashMap};
 fn progress(payout: &Payout) -> impl Ord + use<> {
     let stage = match payout.status {
         PayoutStatus::Confirmed => (2, None, 0),
-        PayoutStatus::Signed if payout.is_in_doubt() => (1, payout.slot_in_doubt(), 3),
-        PayoutStatus::Signed => (1, payout.sequence, 2),
-        PayoutStatus::Cancelled => (1, payout.resolved_below, 1),
+        PayoutStatus::Signed if payout.is_in_doubt() => (1, payout.slot_in_doubt(), 4),
+        PayoutStatus::Signed => (1, payout.sequence, 3),
+        PayoutStatus::Cancelled => (1, payout.resolved_below, 2),
+        PayoutStatus::Cancelling => (1, payout.resolved_below, 1),
         _ if payout.vouched_as.is_some() => (1, payout.resolved_below, 0),
         _ => (0, None, 0),
     };
@@ -48,7 +49,8 @@ impl PayoutWrite<'_> {
         let mut logged: Vec<_> = logged.into_iter().map(without_signature).collect();
         // What nobody asked for matters only for the slot that it holds, unless it is an automatic sweep, or was cancelled.
         logged.retain(|payout| {
-            let is_cancelled = payout.status == PayoutStatus::Cancelled;
+            let is_cancelled =
+                [PayoutStatus::Cancelling, PayoutStatus::Cancelled].contains(&payout.status);
             let is_sweep = payout.kind == PayoutKind::Sweep && payout.reference == payout.id;
             payout.requested_by.is_some() || payout.sequence.is_some() || is_cancelled || is_sweep
         });

@@ -39,12 +39,13 @@ const CREATE: &str = "CREATE TABLE lantern_send_log (
         PRIMARY KEY (log, position)
     )";
 
-/// The log's last row, the hashes at two positions, and why the server cannot be relied on. The address may lead to
+/// The log's last row, the hashes at two positions, the timeline, and why the server cannot be relied on. The address may lead to
 /// another server at any time, so that is asked each time.
 const LOOK: &str = "SELECT coalesce(position, 0) AS position, coalesce(vouched_at, 0) AS vouched_at, \
     coalesce(hash, '') AS hash, \
     (SELECT hash FROM lantern_send_log WHERE log = $1 AND position = $2) AS known, \
     (SELECT hash FROM lantern_send_log WHERE log = $1 AND position = $3) AS seen, \
+    CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline, \
     CASE WHEN pg_is_in_recovery() THEN 'its server is a standby' \
         WHEN current_setting('fsync') <> 'on' THEN 'its server has `fsync` off' \
         WHEN relpersistence <> 'p' THEN 'it is an unlogged table' END AS fault \
@@ -54,8 +55,8 @@ const LOOK: &str = "SELECT coalesce(position, 0) AS position, coalesce(vouched_a
 /// One statement, so that it takes one round trip, and a process that is paused in it holds no lock. It makes its own
 /// commit a synced one.
 const APPEND: &str = "INSERT INTO lantern_send_log (log, position, vouched_at, previous, hash, entry) \
-    SELECT $1, $2, $3, $4, $5, $6 WHERE $2 = 1 OR EXISTS \
-        (SELECT FROM lantern_send_log WHERE log = $1 AND position = $2 - 1 AND hash = $4) \
+    SELECT $1, $2, $3, $4, $5, $6 WHERE $7 IN ('', left(pg_walfile_name(pg_current_wal_lsn()), 8)) AND ($2 = 1 OR EXISTS \
+        (SELECT FROM lantern_send_log WHERE log = $1 AND position = $2 - 1 AND hash = $4)) \
     ON CONFLICT DO NOTHING RETURNING position, vouched_at, hash, CASE current_setting('synchronous_commit') \
         WHEN 'off' THEN set_config('synchronous_commit', 'on', true) END AS synced";
 
@@ -122,6 +123,7 @@ struct Look {
     end: Head,
     known: Option<String>,
     seen: Option<String>,
+    timeline: Option<String>,
     fault: Option<String>,
 }
 
@@ -275,6 +277,12 @@ impl Table {
 
     /// The last row, and whether the log has begun and holds both `known` and all that this machine has seen.
     pub async fn inspect(&self, known: &Head) -> Result<(Head, bool), Error> {
+        let (end, is_whole, _) = self.look(known).await?;
+        Ok((end, is_whole))
+    }
+
+    /// The same, and the server's timeline.
+    async fn look(&self, known: &Head) -> Result<(Head, bool, String), Error> {
         let seen = self.seen().clone();
         let found = self
             .run(LOOK, &[known.position.into(), seen.position.into()])
@@ -287,16 +295,21 @@ impl Table {
         let end = look.end;
         let holds_seen = seen.vouched_at < end.vouched_at || seen.is_in(&end, look.seen.as_ref());
         let is_whole = end.position > 0 && holds_seen && known.is_in(&end, look.known.as_ref());
-        Ok((end, is_whole))
+        Ok((end, is_whole, look.timeline.unwrap_or_default()))
     }
 
     /// The last row. It fails unless the log holds both `known` and all that this machine has seen.
     pub async fn end(&self, known: &Head) -> Result<Head, Error> {
-        let (end, true) = self.inspect(known).await? else {
+        Ok(self.end_and_timeline(known).await?.0)
+    }
+
+    /// The same, and the server's timeline.
+    pub async fn end_and_timeline(&self, known: &Head) -> Result<(Head, String), Error> {
+        let (end, true, timeline) = self.look(known).await? else {
             return Err(Error::TableLost);
         };
         self.see(&end);
-        Ok(end)
+        Ok((end, timeline))
     }
 
     /// The next rows after `head`, checked against it and each other.
@@ -330,11 +343,16 @@ impl Table {
         Ok(page)
     }
 
-    /// Makes `entry` durable after `head`, if that is still the last row. After any other failure it may be there, or
-    /// arrive later. The next write then finds it, or takes its position first.
-    pub async fn append(&self, head: &Head, entry: &Entry) -> Result<Head, Error> {
+    /// Makes `entry` durable after `head`, if that is still the last row, and the server is on any `timeline` that is
+    /// given. After any other failure it may be there, or arrive later. The next write then finds it, or takes its position first.
+    pub async fn append(
+        &self,
+        head: &Head,
+        entry: &Entry,
+        timeline: Option<&str>,
+    ) -> Result<Head, Error> {
         let mut db = self.pool.acquire().await.map_err(Error::Table)?;
-        let head = self.append_in(&mut db, head, entry).await?;
+        let head = self.append_in(&mut db, head, entry, timeline).await?;
         self.see(&head);
         Ok(head)
     }
@@ -350,6 +368,7 @@ impl Table {
         db: &mut AnyConnection,
         head: &Head,
         entry: &Entry,
+        timeline: Option<&str>,
     ) -> Result<Head, Error> {
         let entry = serde_json::to_string(entry).expect("an entry is plain JSON");
         let next = Head::after(&head.hash, head.position + 1, head.vouched_at, &entry);
@@ -360,6 +379,7 @@ impl Table {
             head.hash.as_str().into(),
             next.hash.into(),
             entry.into(),
+            timeline.unwrap_or_default().into(),
         ];
         let appended = sql::run(db, APPEND.into(), &values).await;
         appended

@@ -4,7 +4,7 @@
 
 use super::{Answer, Body, Key, Options, Service, api::Patience, idempotency_key};
 use crate::{
-    Error, Merchant, Payout, PayoutKind, Scope,
+    Error, Merchant, Payout, PayoutKind, PayoutStatus, Scope,
     books::{DAY_MS, Filter, Held, RefundOrder, TreasuryState, lane_of},
     now,
     orders::scope_of,
@@ -256,7 +256,8 @@ pub async fn resolve_payouts(
 
 /// Cancel a payout
 ///
-/// Once it is signed, the answer is `not_cancellable`. Scope: `approve`, or the one that asks for its kind.
+/// Once it is signed, the answer is `not_cancellable`. Otherwise it is held at once, and the answer is the error
+/// `cancelling` until the network has confirmed that. Scope: `approve`, or the one that asks for its kind.
 #[utoipa::path(
     post, path = "/payouts/{id}/cancel", tag = "Payouts", params(("id" = String, Path)),
     responses((status = 200, description = "The payout, cancelled", body = Payout)),
@@ -266,7 +267,11 @@ pub async fn cancel_payout(
     caller: Key,
     Path(id): Path<String>,
 ) -> Answer<Payout> {
-    merchant.cancel_payout(&caller, &id).await.map(Json)
+    let payout = merchant.cancel_payout(&caller, &id).await?;
+    // A caller may take any success for leave to give the money back.
+    (payout.status == PayoutStatus::Cancelled)
+        .then_some(Json(payout))
+        .ok_or(Error::Cancelling)
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -63,7 +63,7 @@ async fn a_forgotten_cancellation_holds() {
     let backup = shop.back_up().await;
     let new = shop.withdraw("new", 2_000).await;
     for path in [&old, &new] {
-        assert_eq!(shop.act(path, "cancel").await["status"], "cancelled");
+        shop.cancel(path).await;
     }
 
     shop.stop().await;

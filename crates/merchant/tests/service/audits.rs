@@ -217,7 +217,7 @@ impl Day {
                 self.withdraw(&amount.to_string()).await;
                 self.withdrawals.push(amount);
                 let path = self.withdraw(TOO_MUCH).await;
-                self.post(&format!("{path}/cancel"), json!({})).await;
+                self.shop.cancel(&path).await;
                 self.cancelled.push(path);
             }
             Step::Outage => self.outage(amount).await,

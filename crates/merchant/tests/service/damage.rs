@@ -1,6 +1,6 @@
 //! A send log that is damaged or lost is not believed, and a halt is never lost.
 
-use crate::shop::{Shop, eventually};
+use crate::shop::{Shop, eventually, path_of};
 use lantern_merchant::{Merchant, records::Amount};
 use lantern_protocol::MAX_RUN;
 use serde_json::json;
@@ -20,8 +20,8 @@ async fn restored_after(is_last: bool, text: &str, damage: fn(&mut [u8])) -> Sho
     let backup = shop.back_up().await;
     let path = shop.withdraw("w", 10_000).await;
     shop.once(&path, "status", "awaiting_funds").await;
-    if text == "cancelled" {
-        shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
+    if text == "cancelling" {
+        shop.hold(&path).await;
     }
     if !is_last {
         shop.invoice(900).await;
@@ -50,12 +50,14 @@ async fn a_flipped_bit_is_not_believed() {
 #[tokio::test]
 async fn a_cancellation_that_cannot_be_read_halts_signing() {
     for is_last in [false, true] {
-        let shop = restored_after(is_last, "cancelled", |bytes| bytes[..64].fill(0)).await;
+        let shop = restored_after(is_last, "cancelling", |bytes| bytes[..64].fill(0)).await;
         assert_eq!(shop.settled_state().await, "halted");
     }
-    let shop = restored_after(false, "cancelled", |_| {}).await;
+    let shop = restored_after(false, "cancelling", |_| {}).await;
     assert_eq!(shop.settled_state().await, "signing");
-    assert_eq!(shop.get("/v1/payouts").await[0]["status"], "cancelled");
+    let payouts = shop.get("/v1/payouts?kind=withdrawal").await;
+    shop.once(&path_of(&payouts[0]), "status", "cancelled")
+        .await;
 }
 
 #[tokio::test]

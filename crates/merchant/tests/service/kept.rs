@@ -35,6 +35,10 @@ async fn money_is_not_kept_while_its_refund_is_pending() {
 
         let cancel = format!("/v1/refunds/{}/cancel", refund["id"].as_str().unwrap());
         shop.insist(&cancel, "k", json!({})).await;
+        assert_eq!(dismiss(&shop, list, id).await["code"], "refund_pending");
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        shop.cancel(cancel.trim_end_matches("/cancel")).await;
+        shop.insist("/v1/treasury/halt", "k", json!({})).await;
         let attention = format!("/v1/{list}?attention=true");
         assert_eq!(shop.count(&attention).await, 1);
         assert_eq!(dismiss(&shop, list, id).await["id"], id);

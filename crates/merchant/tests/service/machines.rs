@@ -11,7 +11,7 @@ use lantern_protocol::Transfer;
 
 use serde_json::{Value, json};
 use sqlx::{AssertSqlSafe, Connection as _, Executor as _, PgConnection};
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _, copy, copy_bidirectional},
     net::{TcpListener, TcpStream},
@@ -79,8 +79,9 @@ impl Shop {
     /// Checks that the treasury has halted, and does what the guide says: cancels `path` again, and resumes.
     pub async fn assert_halts_for(&self, path: &str) {
         self.assert_held_in("halted").await;
-        self.cancel(path).await;
+        self.insist(&format!("{path}/cancel"), "k", json!({})).await;
         self.insist("/v1/treasury/resume", "k", json!({})).await;
+        self.once(path, "status", "cancelled").await;
         self.assert_nothing_waits().await;
     }
 
@@ -96,9 +97,29 @@ impl Shop {
         self.paid("after the halt", 100).await;
     }
 
+    /// Cancels `path`, and waits until the network has confirmed that.
     pub async fn cancel(&self, path: &str) {
-        let answer = self.insist(&format!("{path}/cancel"), "k", json!({})).await;
-        assert_eq!(answer["status"], "cancelled");
+        let answer = async || Some(self.insist(&format!("{path}/cancel"), "k", json!({})).await);
+        let answer = eventually(async || answer().await.filter(|it| it["code"] != "cancelling"));
+        assert_eq!(answer.await["status"], "cancelled");
+    }
+
+    /// Cancels `path`, and keeps its call-off from being signed, so that only the service's own records have that.
+    /// Unless a halt sees to it, no read is answered until an instance stops.
+    pub async fn hold(&self, path: &str) {
+        let attempt = async || {
+            let state = self.state_once_learnt().await;
+            self.committee.defers_reads.send_replace(state == "signing");
+            let answer = self.act(path, "cancel").await;
+            if answer["code"] == "catching_up" {
+                self.committee.defers_reads.send_replace(false);
+                return None;
+            }
+            Some(answer)
+        };
+        let answer = eventually(attempt).await;
+        assert_eq!(answer["code"], "cancelling", "{answer}");
+        self.is_holding.store(true, Relaxed);
     }
 }
 
@@ -106,7 +127,7 @@ impl Shop {
 async fn a_snapshot_that_comes_with_a_reboot_halts_the_treasury() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let snapshot = shop.snapshot().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.roll_back(snapshot).await;
     shop.reboot().await;
     assert!(shop.text("/health").await.contains("has rebooted"));
@@ -143,7 +164,7 @@ async fn a_reboot_needs_nobody_if_the_disk_never_goes_back_but_a_witness_is_stil
     shop.paid("after a reboot", 100).await;
 
     let snapshot = shop.snapshot().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.roll_back(snapshot).await;
     shop.start().await;
     shop.assert_halts_for(&path).await;
@@ -257,7 +278,7 @@ async fn a_copy_of_a_witness_is_not_believed() {
     let witness = shop.witnesses("a-").remove(0);
     let copy = witness.with_file_name("copy");
     fs::copy(&witness, &copy).unwrap();
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.roll_back(snapshot).await;
     fs::rename(copy, witness).unwrap();
     shop.start().await;
@@ -325,7 +346,7 @@ async fn the_tail_brings_back_what_a_disk_lost_while_its_machine_ran() {
     shop.cancel(&payout).await;
     shop.act(&cancelled, "cancel").await;
     let new = shop.invoice(900).await;
-    shop.pocket("pocketed", 200).await;
+    let pocketed = shop.pocket("pocketed", 200).await;
 
     for snapshot in snapshots {
         shop.roll_back(snapshot).await;
@@ -338,9 +359,10 @@ async fn the_tail_brings_back_what_a_disk_lost_while_its_machine_ran() {
         assert_eq!(shop.get(&payout).await["status"], "cancelled");
         shop.invoice_once(&new, "status", "open").await;
         shop.treasury_once("halted").await;
-        shop.insist("/v1/treasury/resume", "k", json!({})).await;
     }
     shop.committee.holds_transfers.send_replace(false);
+    shop.once(&pocketed, "status", "confirmed").await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.restart().await;
     shop.paid("second", 300).await;
     assert_eq!(shop.sent(), [200, 300]);
@@ -353,7 +375,7 @@ async fn a_send_log_that_a_snapshot_has_removed_is_waited_for() {
     let snapshot = shop.snapshot().await;
     shop.stop().await;
     shop.start_as("b").await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.roll_back(snapshot).await;
     fs::remove_dir_all(shop.send_log("b")).unwrap();
     shop.start_as("a").await;
@@ -371,7 +393,7 @@ async fn the_halt_for_an_old_disk_holds_through_a_further_restore() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
     let snapshot = shop.snapshot().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.roll_back(snapshot).await;
     drop(shop.merchant().await.unwrap());
     shop.go_back_to(backup).await;
@@ -384,7 +406,7 @@ async fn the_halt_for_an_old_disk_holds_through_a_further_restore() {
 async fn books_that_need_what_a_send_log_once_lost_halt() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let (backup, files) = shop.snapshot().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.invoice(900).await;
     shop.roll_back((shop.config.database.clone(), files)).await;
     shop.lose_tails();
@@ -591,7 +613,7 @@ async fn a_treasury_whose_witness_is_restored_in_place_halts() {
     // No backup is both taken and restored in less.
     let later = sleep(Duration::from_millis(2_100));
     shop.start().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     later.await;
     shop.roll_back((backup, files)).await;
     shop.start().await;
@@ -608,8 +630,11 @@ async fn a_witness_that_the_service_has_run_without_is_not_believed() {
     let elsewhere = tempfile::tempdir().unwrap();
     let usual = shop.config.witnesses.replace(elsewhere.path().into());
     shop.start().await;
-    shop.cancel(&path).await;
-    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    if shop.state_once_learnt().await == "halted" {
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        shop.lane_once(1).await;
+    }
+    shop.hold(&path).await;
 
     shop.roll_back((backup, files)).await;
     shop.config.witnesses = usual.clone();
@@ -641,7 +666,7 @@ async fn what_an_old_disk_may_have_forgotten_is_not_denied() {
         let forgotten = path(&shop.invoice(900).await);
         let receipt = shop.pay(&paid, 500);
         shop.invoice_once(&paid, "status", "paid").await;
-        shop.cancel(&payout).await;
+        shop.hold(&payout).await;
         assert_eq!(shop.get(&path(&"ab".repeat(16))).await["code"], "not_found");
 
         shop.roll_back(snapshot).await;
@@ -937,7 +962,7 @@ async fn another_reason_to_halt_hides_no_loss() {
         }
         let snapshot = shop.snapshot().await;
         let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
-        shop.cancel(&payout).await;
+        shop.hold(&payout).await;
         shop.roll_back(snapshot).await;
         shop.lose_witnesses();
         shop.start().await;
@@ -966,7 +991,7 @@ async fn a_repeated_request_does_not_revive_a_cancelled_payout() {
     let payout = shop.withdraw("large", 2_000).await;
     let snapshot = shop.snapshot().await;
     let forgotten = shop.invoice(900).await;
-    shop.cancel(&payout).await;
+    shop.hold(&payout).await;
     shop.roll_back(snapshot).await;
     shop.lose_tails();
     shop.start().await;
@@ -978,7 +1003,7 @@ async fn a_repeated_request_does_not_revive_a_cancelled_payout() {
         shop.withdraw("new", 100).await,
         shop.withdraw("new", 100).await
     );
-    shop.cancel(&payout).await;
+    shop.hold(&payout).await;
     assert_eq!(shop.withdraw("large", 2_000).await, payout);
     let page = shop.text(&format!("/pay/{forgotten}")).await;
     assert!(page.contains("do not pay again"), "{page}");
@@ -991,7 +1016,7 @@ async fn a_repeated_request_does_not_revive_a_cancelled_payout_after_a_second_re
     let backups = [shop.back_up().await, shop.back_up().await];
     let snapshot = shop.snapshot().await;
     let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
-    shop.cancel(&payout).await;
+    shop.hold(&payout).await;
     shop.roll_back(snapshot).await;
     shop.reboot().await;
     shop.act("/v1/treasury", "halt").await;
@@ -1020,7 +1045,7 @@ async fn a_clock_that_went_back_with_the_disk_hides_no_loss() {
         .await;
     shop.start().await;
     let snapshot = shop.snapshot().await;
-    shop.cancel(&payout).await;
+    shop.hold(&payout).await;
     shop.roll_back(snapshot).await;
     shop.reboot().await;
     shop.treasury_once("halted").await;
@@ -1036,7 +1061,7 @@ async fn a_cancelled_refund_is_not_revived_by_a_repeat_or_an_approval() {
     let request = json!({"payment": shop.get("/v1/payments").await[0]["id"], "amount": "500"});
     let refund = path_of(&shop.insist("/v1/refunds", "refund", request.clone()).await);
     let snapshot = shop.snapshot().await;
-    shop.cancel(&refund).await;
+    shop.hold(&refund).await;
     shop.roll_back(snapshot).await;
     shop.reboot().await;
     shop.treasury_once("halted").await;
@@ -1213,7 +1238,7 @@ async fn cancelled_across_a_commit(signs: &'static [&str]) -> Option<(Value, Vec
 #[tokio::test]
 async fn a_cancellation_holds_against_a_commit_that_a_snapshot_brings_back() {
     if let Some((answer, sent)) = cancelled_across_a_commit(&[PLAN, "INSERT INTO outbox"]).await {
-        assert_eq!(answer["status"], "cancelled");
+        assert_eq!(answer["code"], "cancelling");
         assert_eq!(sent, [100], "a cancelled payout was sent");
     }
 }
@@ -1246,7 +1271,7 @@ async fn a_plan_is_carried_out_by_the_next_instance_or_given_up_in_a_halt() {
         eventually(has_plan).await;
         if is_halted {
             shop.act("/v1/treasury", "halt").await;
-            shop.cancel(&path).await;
+            shop.hold(&path).await;
         }
         shop.stop_first().await;
         shop.execute("ALTER TABLE outbox DROP CONSTRAINT gate")
@@ -1293,7 +1318,7 @@ impl Shop {
 
 /// The guide has the caller repeat its requests before the operator resumes.
 #[tokio::test]
-async fn a_tail_that_brings_back_everything_leaves_nothing_in_doubt() {
+async fn a_tail_that_brings_back_everything_leaves_no_record_in_doubt() {
     let (mut shop, payout) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
     let snapshots = [shop.snapshot().await, shop.snapshot().await];
@@ -1303,7 +1328,7 @@ async fn a_tail_that_brings_back_everything_leaves_nothing_in_doubt() {
     let assert_knows = async |shop: &Shop| {
         shop.treasury_once("halted").await;
         assert_eq!(shop.get(&payout).await["status"], "awaiting_funds");
-        assert_eq!(shop.get(&unknown).await["code"], "not_found");
+        assert_eq!(shop.get(&unknown).await["code"], "may_be_forgotten");
         assert_eq!(shop.withdraw("cancelled", 3_000).await, cancelled);
         assert_eq!(shop.get(&cancelled).await["status"], "cancelled");
     };
@@ -1412,7 +1437,7 @@ async fn a_witness_that_a_start_could_not_write_is_not_believed() {
     let set_mode = |mode| fs::set_permissions(&witness, fs::Permissions::from_mode(mode));
     set_mode(0o644).unwrap();
     shop.start().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
 
     shop.roll_back((backup, files)).await;
     set_mode(0o600).ok();
@@ -1458,7 +1483,7 @@ async fn a_planned_sweep_is_sent_once_or_stays_cancelled() {
         shop.start_as("a").await;
         shop.start_as("b").await;
         if is_cancelled {
-            shop.cancel(&sweeps[0]).await;
+            shop.hold(&sweeps[0]).await;
         }
 
         shop.stop().await;
@@ -1534,7 +1559,7 @@ async fn a_record_that_comes_back_after_a_loss_is_in_doubt_too() {
     let payout = shop.withdraw("large", 2_000).await;
     shop.stop().await;
     shop.start_apart("a").await;
-    shop.cancel(&payout).await;
+    shop.hold(&payout).await;
 
     shop.restore_first_machine(files).await;
     shop.lose_tails();
@@ -1599,7 +1624,7 @@ async fn no_start_leaves_behind_a_witness_that_it_cannot_delete() {
     lead_to(&elsewhere.path().join("missing"));
     shop.lose_witnesses();
     shop.start().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
 }
 
 /// The second instance's disk goes back with the database's memory, to when the first was absent. It has only
@@ -1673,8 +1698,8 @@ async fn a_transfer_that_no_log_remembers_puts_the_rest_in_doubt() {
         }
         let (_memory, first) = shop.start_elsewhere().await;
         let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
-        shop.cancel(&payout).await;
         shop.assert_resumes().await;
+        shop.hold(&payout).await;
 
         shop.roll_back(snapshot).await;
         shop.config.witnesses = first;
@@ -1705,8 +1730,8 @@ async fn a_written_off_transfer_that_no_log_remembers_puts_the_rest_in_doubt() {
     let snapshot = shop.last_snapshot().await;
     let (_memory, first) = shop.start_elsewhere().await;
     let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
-    shop.cancel(&payout).await;
     shop.assert_resumes().await;
+    shop.hold(&payout).await;
 
     shop.roll_back(snapshot).await;
     shop.config.witnesses = first;
@@ -1759,27 +1784,23 @@ async fn an_invoice_that_a_payment_names_is_not_denied() {
     assert_eq!(code(NO_REFERENCE).await, "not_found");
 }
 
-/// The first machine last logged an hour ago, so there has been time for a move. The ledger shows nothing of it.
+/// However soon the log comes back, it may have been used elsewhere. The ledger shows nothing of it (Z118).
 #[tokio::test]
-async fn a_tail_that_ended_long_ago_does_not_vouch_for_the_time_since() {
+async fn a_tail_does_not_vouch_for_the_time_since() {
     let (mut shop, payout) = Shop::with_a_waiting_payout().await;
     let snapshot = shop.snapshot().await;
     let kept = shop.invoice(900).await;
     shop.stop().await;
-    let tail = fs::File::open(shop.newer_tail()).unwrap();
-    let long_ago = std::time::SystemTime::now() - Duration::from_secs(3600);
     let (_memory, first) = shop.start_elsewhere().await;
     let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
-    shop.cancel(&payout).await;
+    shop.hold(&payout).await;
 
     shop.roll_back(snapshot).await;
     shop.config.witnesses = first;
-    tail.set_modified(long_ago).unwrap();
     shop.fail_to_start().await;
     shop.start().await;
     shop.treasury_once("halted").await;
     assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
-    assert_eq!(shop.get(&payout).await["code"], "catching_up");
     shop.invoice_once(&kept, "status", "open").await;
 
     // Resuming says that it was used nowhere else, or that all is put right.
@@ -1832,7 +1853,7 @@ async fn a_witness_that_was_hidden_for_one_run_is_not_believed() {
 
     lead_to(cover.path());
     shop.start().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.roll_back(snapshot).await;
     lead_to(&usual);
     shop.start().await;
@@ -1863,7 +1884,7 @@ async fn a_cancellation_holds_though_the_witness_was_out_of_reach_for_its_run() 
     fs::rename(&usual, &aside).unwrap();
     fs::create_dir(&usual).unwrap();
     shop.start().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.roll_back(snapshot).await;
     fs::rename(&usual, memory.path().join("cover")).unwrap();
     fs::rename(&aside, &usual).unwrap();
@@ -1902,7 +1923,7 @@ async fn resolving_does_not_revive_a_cancelled_payout() {
     let (mut shop, payout) = Shop::with_a_waiting_payout().await;
     let finance = shop.add_key("finance", &[Scope::Approve]).await;
     let snapshot = shop.snapshot().await;
-    shop.cancel(&payout).await;
+    shop.hold(&payout).await;
     shop.roll_back(snapshot).await;
     shop.reboot().await;
     shop.treasury_once("halted").await;
@@ -1910,8 +1931,8 @@ async fn resolving_does_not_revive_a_cancelled_payout() {
     let path = format!("{payout}/resolve");
     let resolve = async || (shop.post_as(&finance, &path, "k", json!({"paid": false}))).await;
     assert_eq!(resolve().await["code"], "catching_up");
-    shop.cancel(&payout).await;
-    assert_eq!(resolve().await["status"], "cancelled");
+    shop.hold(&payout).await;
+    assert_eq!(resolve().await["status"], "cancelling");
 }
 
 /// The request waits for the lost instance, and its retirement ends that wait.
@@ -1919,7 +1940,7 @@ async fn resolving_does_not_revive_a_cancelled_payout() {
 async fn a_look_that_began_before_the_loss_was_noted_does_not_revive_a_cancelled_payout() {
     let (mut shop, payout) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
-    shop.cancel(&payout).await;
+    shop.hold(&payout).await;
     shop.go_back_to(backup).await;
     shop.lose_outbox();
     shop.start().await;
@@ -1935,9 +1956,8 @@ async fn a_look_that_began_before_the_loss_was_noted_does_not_revive_a_cancelled
     shop.assert_halts_for(&payout).await;
 }
 
-/// The limit Z50, with the log in files.
+/// Z50, with the log in files.
 #[tokio::test]
-#[should_panic(expected = "a cancelled payout is pending again")]
 async fn a_cancellation_holds_though_a_trusted_disk_goes_back() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     shop.config.disk_never_goes_back = true;
@@ -1945,29 +1965,21 @@ async fn a_cancellation_holds_though_a_trusted_disk_goes_back() {
     shop.cancel(&path).await;
     shop.roll_back(snapshot).await;
     shop.reboot().await;
-    assert_eq!(
-        shop.once(&path, "kind", "withdrawal").await["status"],
-        "cancelled",
-        "a cancelled payout is pending again"
-    );
+    shop.assert_is_called_off(&path).await;
 }
 
-/// The limit Z118, with the log in files.
+/// Z118, with the log in files.
 #[tokio::test]
-#[should_panic(expected = "a payout that was cancelled elsewhere is pending")]
 async fn a_cancellation_on_another_machine_holds_on_the_first() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let snapshot = shop.last_snapshot().await;
     let (_memory, first) = shop.start_elsewhere().await;
+    shop.assert_resumes().await;
     shop.cancel(&path).await;
     shop.roll_back(snapshot).await;
     shop.config.witnesses = first;
     shop.start().await;
-    let payout = eventually(async || shop.get("/v1/payouts").await.get(0).cloned()).await;
-    assert_eq!(
-        payout["status"], "cancelled",
-        "a payout that was cancelled elsewhere is pending"
-    );
+    shop.assert_is_called_off(&path).await;
 }
 
 /// U5. The copy boots from an image of a disk that is said never to go back. The first has proved its slot since, which the

@@ -123,12 +123,11 @@ async fn a_refund_can_be_cancelled_until_it_is_signed_and_is_then_never_sent() {
     let (id, payment) = sale(&shop).await;
     empty_till(&shop);
     let cancelled = refund(&shop, "a", &payment).await;
+    // Its call-off waits for one unit to spend.
+    assert_eq!(shop.act(&cancelled, "cancel").await["code"], "cancelling");
+    shop.pay(crate::shop::NO_REFERENCE, 1);
     for _ in 0..2 {
-        assert_eq!(
-            shop.post(&format!("{cancelled}/cancel"), "k", json!({}))
-                .await["status"],
-            "cancelled"
-        );
+        shop.cancel(&cancelled).await;
     }
     assert!(!shop.text(&format!("/pay/{id}")).await.contains("Refund"));
 

@@ -116,8 +116,7 @@ async fn all_that_was_acknowledged_is_back_before_the_first_answer() {
         shop.once(path, "status", "confirmed").await;
     }
     shop.withdraw("unapproved", 3_000).await;
-    shop.act(&shop.withdraw("cancelled", 3_000).await, "cancel")
-        .await;
+    shop.cancel(&shop.withdraw("cancelled", 3_000).await).await;
     shop.assert_balanced().await;
 
     let payment = shop.payment_of(&paid).await;
@@ -246,7 +245,7 @@ async fn a_send_log_that_is_lost_is_waited_for() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let invoice = shop.invoice(900).await;
     let backup = shop.back_up().await;
-    assert_eq!(shop.act(&path, "cancel").await["status"], "cancelled");
+    shop.hold(&path).await;
 
     shop.go_back_to(backup).await;
     shop.lose_outbox();
@@ -292,8 +291,8 @@ async fn restore_the_whole_machine(is_copied: bool) {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
     let files = shop.read_send_log();
-    shop.act(&path, "cancel").await;
     shop.linger().await;
+    shop.hold(&path).await;
 
     shop.go_back_to(backup).await;
     for (bytes, path) in files {
@@ -351,7 +350,7 @@ async fn a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasu
 async fn a_cancellation_holds_through_a_restore_that_keeps_the_lineage() {
     let (shop, path) = Shop::with_a_waiting_payout().await;
     shop.dump().await;
-    assert_eq!(shop.act(&path, "cancel").await["status"], "cancelled");
+    shop.cancel(&path).await;
     shop.revert().await;
 
     shop.pay(NO_REFERENCE, 10_000);
@@ -369,7 +368,7 @@ async fn a_cancellation_holds_when_another_instance_starts_first() {
     shop.stop().await;
     shop.dump().await;
     shop.start_as("a").await;
-    assert_eq!(shop.act(&path, "cancel").await["status"], "cancelled");
+    shop.cancel(&path).await;
     shop.stop().await;
     shop.restore(TABLES).await;
 
@@ -548,14 +547,14 @@ async fn a_service_without_the_key_keeps_its_invoices_through_a_restore() {
     shop.treasury_once("signing").await;
 }
 
-/// The caller got no answer, and has since seen that the payout is cancelled.
+/// The caller got no answer, and has since seen that the payout is held.
 #[tokio::test]
 async fn a_write_that_crashed_before_its_entry_is_logged_at_the_next_start() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
     // A start's own entries are out of the way.
     shop.linger().await;
-    shop.act(&path, "cancel").await;
+    shop.hold(&path).await;
     shop.stop().await;
     shop.tear_last_entry();
     shop.start().await;

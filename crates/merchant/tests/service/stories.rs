@@ -84,7 +84,12 @@ impl Story {
                 self.note(answer);
             }
             (3 | 4, Some(path), _) => {
-                let answer = shop.act(&path, "cancel").await;
+                // An answer may wait for a call-off, which this story may be holding up.
+                let mut answer = shop.act(&path, "cancel").await;
+                if answer["code"] == "cancelling" {
+                    answer = self.payouts[&path].clone();
+                    answer["status"] = "cancelling".into();
+                }
                 self.note(answer);
             }
             (5, Some(path), _) => {
@@ -166,6 +171,7 @@ impl Story {
         for (path, answer) in &self.payouts {
             let status = match answer["status"].as_str().unwrap() {
                 status @ ("cancelled" | "awaiting_approval") => status,
+                "cancelling" => "cancelled",
                 _ => "confirmed",
             };
             let has_settled = |payout: &Value| {

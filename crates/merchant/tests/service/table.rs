@@ -397,9 +397,9 @@ async fn a_role_with_its_own_schema_gets_no_second_table() {
     shop.paid("w", 100).await;
 }
 
-/// U7 is open. This passes only while it is, since a test that must panic cannot be left out where there is no PostgreSQL.
+/// U7.
 #[tokio::test]
-async fn a_cancellation_is_lost_if_the_table_the_books_and_the_disk_all_go_back() {
+async fn a_cancellation_holds_though_the_table_the_books_and_the_disk_all_go_back() {
     let Some((mut shop, path)) = Shop::with_a_table_and_a_waiting_payout().await else {
         return;
     };
@@ -410,5 +410,36 @@ async fn a_cancellation_is_lost_if_the_table_the_books_and_the_disk_all_go_back(
     shop.in_table(PUT_BACK).await;
     shop.lose_notes();
     shop.start().await;
-    shop.once(&path, "status", "awaiting_funds").await;
+    shop.assert_is_called_off(&path).await;
+}
+
+/// U5. The server is shared, so a function of this database stands for its new timeline.
+#[tokio::test]
+async fn signing_halts_once_when_the_tables_replica_is_promoted() {
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
+    let backup = shop.back_up().await;
+    shop.paid("before", 100).await;
+    shop.stop().await;
+    let url = shop.config.send_log_table.clone().unwrap();
+    let database = url.rsplit('/').next().unwrap();
+    shop.in_table(&format!(
+        "CREATE FUNCTION pg_walfile_name(pg_lsn) RETURNS text LANGUAGE sql RETURN '0000000200'; \
+         ALTER DATABASE {database} SET search_path = public, pg_catalog"
+    ))
+    .await;
+
+    shop.start().await;
+    let after = shop.withdraw("after", 200).await;
+    shop.assert_held_in("halted").await;
+    assert!(shop.text("/v1/treasury").await.contains("failed over"));
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.once(&after, "status", "confirmed").await;
+
+    // The log has the new timeline, so older books do not halt for it again.
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    shop.paid("later", 300).await;
+    assert_eq!(shop.sent(), [100, 200, 300]);
 }

@@ -92,7 +92,7 @@ async fn a_payout_waits_for_funds_holds_up_no_other_and_can_be_cancelled_meanwhi
     shop.once(&cancelled, "status", "awaiting_funds").await;
     shop.paid("small", 100).await;
     assert!(shop.text("/health").await.contains("payout is stuck"));
-    assert_eq!(shop.act(&cancelled, "cancel").await["status"], "cancelled");
+    shop.cancel(&cancelled).await;
 
     shop.pay(&"0".repeat(32), 5_000);
     shop.once(&waiting, "status", "confirmed").await;

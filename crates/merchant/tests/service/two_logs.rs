@@ -107,7 +107,7 @@ async fn cancel_a_beaten_payout(is_signed_in_backup: bool) {
         shop.beat(1);
         shop.start_as("b").await;
         shop.once(&path, "status", "awaiting_funds").await;
-        assert_eq!(shop.act(&path, "cancel").await["status"], "cancelled");
+        shop.cancel(&path).await;
 
         shop.replay(backup, order).await;
         shop.assert_nothing_waits().await;
@@ -148,14 +148,14 @@ async fn a_cancellation_outranks_a_signature_that_lost_its_slot_before_an_earlie
     shop.committee.pruned_below.send_replace(2);
     shop.beat(2);
     shop.once(&paths[1], "status", "unsigned").await;
-    assert_eq!(shop.act(&paths[1], "cancel").await["status"], "cancelled");
+    shop.hold(&paths[1]).await;
     shop.committee.withheld_below.send_replace(0);
     shop.once(&paths[0], "status", "confirmed").await;
 
     shop.go_back_to(backup).await;
     shop.start().await;
-    assert_eq!(shop.get(&paths[1]).await["status"], "cancelled");
     shop.assert_nothing_waits().await;
+    shop.once(&paths[1], "status", "cancelled").await;
 }
 
 /// Its slot goes to a transfer that pays its key on other terms, so the service cancels it.
@@ -330,7 +330,7 @@ async fn what_one_instance_has_shown_of_a_write_that_crashed_in_another_holds() 
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
     shop.linger().await;
-    shop.act(&path, "cancel").await;
+    shop.cancel(&path).await;
     shop.stop().await;
     shop.tear_last_entry();
     shop.start_as("b").await;

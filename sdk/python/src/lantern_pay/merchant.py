@@ -42,7 +42,7 @@ class Payout:
     """A withdrawal that the service has taken. `problem` says what holds it up."""
 
     id: str
-    status: Literal["awaiting_approval", "unsigned", "awaiting_funds", "signed", "confirmed", "cancelled"]
+    status: Literal["awaiting_approval", "unsigned", "awaiting_funds", "signed", "confirmed", "cancelling", "cancelled"]
     recipient: str
     amount: int
     sequence: int | None

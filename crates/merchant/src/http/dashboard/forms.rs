@@ -123,7 +123,7 @@ async fn is_answered(
     let is_approved = payout.approved_at.is_some()
         && !matches!(
             payout.status,
-            PayoutStatus::AwaitingApproval | PayoutStatus::Cancelled
+            PayoutStatus::AwaitingApproval | PayoutStatus::Cancelling | PayoutStatus::Cancelled
         );
     let word = match pages::twin_in(&form.basis) {
         Some(_) if !is_approved => None,

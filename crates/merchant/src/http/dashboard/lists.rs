@@ -24,6 +24,7 @@ const PAYOUT_STATUSES: &[&str] = &[
     "unsigned",
     "signed",
     "confirmed",
+    "cancelling",
     "cancelled",
 ];
 

@@ -373,12 +373,13 @@ fn payout_actions(
         actions.push(Action::new(Verb::Approve, id, "Approve", explanation));
     }
 
-    if payout.is_cancellable() && caller.needs(&[scope_of(payout), Scope::Approve]).is_ok() {
+    let is_cancellable = payout.is_cancellable() && !payout.is_own_unit();
+    if is_cancellable && caller.needs(&[scope_of(payout), Scope::Approve]).is_ok() {
         actions.push(Action::new(
             Verb::CancelPayout,
             id,
             "Cancel payout",
-            "It will never be sent.",
+            "It is held at once. Give no money back until this page says Cancelled.",
         ));
     }
 
@@ -404,8 +405,11 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         Verb::AcceptHold,
         payout.concern(&merchant.books).await?,
     ));
+    let is_cancelling = payout.status == PayoutStatus::Cancelling;
     let cancellation = match payout.status {
-        PayoutStatus::Cancelled => merchant.books.cancellation_of(payout.id).await?,
+        PayoutStatus::Cancelling | PayoutStatus::Cancelled => {
+            merchant.books.cancellation_of(payout.id).await?
+        }
         _ => None,
     };
     let facts = Facts::default()
@@ -430,7 +434,7 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         .with("By the key", payout.requested_by.as_ref().map(Cell::text))
         .with("Approved by", payout.approved_by.as_ref().map(Cell::text))
         .with(
-            "Cancelled",
+            if is_cancelling { "Held" } else { "Cancelled" },
             cancellation.as_ref().map(|(_, time)| Cell::time(*time)),
         )
         .with("Cancelled by", cancellation.map(|(key, _)| Cell::text(key)))
@@ -453,8 +457,11 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
 
     let is_refund = payout.kind == PayoutKind::Refund;
     let is_halted = merchant.books.standing().await?.treasury.halted.is_some();
-    let halt = (is_halted && payout.is_cancellable()).then_some("signing is halted");
-    let causes = Vec::from_iter(payout.problem.as_deref().into_iter().chain(halt)).join(", and ");
+    let halt =
+        (is_halted && (payout.is_cancellable() || is_cancelling)).then_some("signing is halted");
+    let call_off = is_cancelling.then_some("the network has yet to confirm that it is cancelled");
+    let causes = [payout.problem.as_deref(), call_off, halt];
+    let causes = Vec::from_iter(causes.into_iter().flatten()).join(", and ");
     let problem = (!causes.is_empty()).then(|| format!("It is waiting, because {causes}."));
     Ok(Page {
         section: Some(if is_refund { "refunds" } else { "payouts" }),
