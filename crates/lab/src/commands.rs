@@ -10,6 +10,7 @@ pub mod merge;
 pub mod plot;
 pub mod prepare;
 pub mod ready;
+pub mod replace;
 pub mod requests;
 pub mod scenario;
 pub mod sim;

@@ -79,6 +79,8 @@ enum Command {
     Ready(ready::Args),
     /// Many machines, step 4: run one shard of the load, and check its record.
     Load(commands::load::Args),
+    /// Many machines, beside step 4: give seats to new keys, and run the successors until stopped.
+    Replace(commands::replace::Args),
     /// Many machines, beside step 4: run a shard of clients that check each answer as it comes.
     Examine(examine::Args),
     /// Many machines, beside step 4: audit the supply as an outsider, each minute and after the load.
@@ -118,6 +120,7 @@ fn main() -> Result<ExitCode> {
         Command::Up(args) => until_stopped(up::run(args)),
         Command::Ready(args) => until_stopped(ready::run(args)),
         Command::Load(args) => until_stopped(commands::load::run(args, json)),
+        Command::Replace(args) => until_stopped(commands::replace::run(args)),
         Command::Examine(args) => until_stopped(examine::run(args)),
         Command::Audit(args) => until_stopped(commands::audit::run(args)),
         Command::State(args) => until_stopped(state::run(args, json)),

@@ -1,6 +1,7 @@
 //! `--replace`: operators give seats to new keys under load.
 //!
-//! Predecessors run to the end. An honest seat's ledger is then read from its successor.
+//! The keys follow from the seed, so every machine drafts the same roster. Predecessors run to the end. An honest
+//! seat's ledger is then read from its successor.
 
 use crate::{
     faults::spread,
@@ -9,11 +10,11 @@ use crate::{
     testnet::{Conduct, Files, Node, Process, Spec, lantern},
     wan::Namespace,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lantern_checker::{Event, Fault};
 use lantern_net::{KeyFile, NetworkFolder, reserve_ports};
 use lantern_node::Config;
-use lantern_protocol::{Descriptor, Roster, ValidatorId, api::RosterList};
+use lantern_protocol::{Descriptor, Digest, Roster, ValidatorId, api::RosterList, encode};
 use std::{
     collections::BTreeMap,
     convert::Infallible,
@@ -32,11 +33,10 @@ pub struct Replacement {
     files: Files,
     /// The load's wallets share its network.
     folder: NetworkFolder,
-    namespaces: BTreeMap<Node, Namespace>,
-    logs: PathBuf,
+    /// When the operators approve it, in seconds.
+    at: u64,
+    draft: Roster,
     http: reqwest::Client,
-    /// Each successor, and its admin port.
-    successors: Vec<(Process, SocketAddr)>,
 }
 
 /// The `count` seats to replace: dark ones, and then honest ones.
@@ -53,147 +53,147 @@ pub fn seats(spec: &Spec, count: usize) -> Result<Vec<ValidatorId>> {
     Ok(seats)
 }
 
-impl Replacement {
-    pub fn new(
-        files: Files,
-        folder: NetworkFolder,
-        namespaces: BTreeMap<Node, Namespace>,
-        logs: &Path,
-    ) -> Result<Self> {
-        let http = reqwest::Client::builder()
-            .no_proxy()
-            .timeout(Duration::from_secs(5));
-        Ok(Self {
-            files,
-            folder,
-            namespaces,
-            logs: logs.into(),
-            http: http.build()?,
-            successors: Vec::new(),
-        })
-    }
+fn key(spec: &Spec, seat: ValidatorId) -> KeyFile {
+    KeyFile::for_test(Digest::of(&[b"lantern-lab/successor", &encode(&(spec.seed, seat))]).0)
+}
 
-    /// Has every operator approve new keys for so many seats `at` that second, and starts those once the roster is open. It ends
-    /// only if that fails.
-    pub async fn run(
-        &mut self,
-        (count, at): (usize, u64),
-        clock: Clock,
-        records: &[Record],
-    ) -> Result<Infallible> {
-        clock.reach(at * SECOND).await;
-        let (seats, rosters) = (
-            seats(&self.files.spec, count)?,
-            self.folder.network.rosters(),
-        );
-        let descriptors = seats.iter().map(|&seat| self.describe(seat));
+fn name(seat: ValidatorId) -> String {
+    format!("successor-{seat}")
+}
+
+impl Replacement {
+    /// Drafts new keys for so many seats, to be approved `at` that second.
+    pub fn new(files: Files, folder: NetworkFolder, (count, at): (usize, u64)) -> Result<Self> {
+        let (spec, network) = (&files.spec, &folder.network);
+        let rosters = network.rosters();
+        let describe = |seat| {
+            let port = if spec.has_one_host() || spec.is_emulated {
+                reserve_ports(2)?
+            } else {
+                spec.floor_port(spec.validators + 2 * seat + 1)? - 1
+            };
+            let endpoint = format!("{}:{port}", spec.host(Node::Validator(seat)));
+            let (name, key, previous) = (name(seat), key(spec, seat).key(), rosters.id());
+            Ok(Descriptor::taking(
+                seat, &name, network, &key, previous, &endpoint,
+            )?)
+        };
+        let descriptors = seats(spec, count)?.into_iter().map(describe);
         let draft = Roster {
             number: rosters.number() + 1,
             previous: rosters.id(),
             protocol: rosters.protocol(),
             descriptors: descriptors.collect::<Result<_>>()?,
         };
-        let committee = rosters.committee_after(&draft)?;
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(Duration::from_secs(5));
+        Ok(Self {
+            files,
+            folder,
+            at,
+            draft,
+            http: http.build()?,
+        })
+    }
+
+    /// Plays the wallets' part: tells their `records` of the new keys, and learns the roster once it is open. It ends
+    /// only if that fails.
+    pub async fn follow(&self, clock: Clock, records: &[Record]) -> Result<Infallible> {
+        let committee = self.folder.network.rosters().committee_after(&self.draft)?;
         for record in records {
             let keys = committee.members().iter().map(|member| member.key.0);
-            record.add(Event::Committee(draft.number, keys.collect()));
+            record.add(Event::Committee(self.draft.number, keys.collect()));
         }
-        for node in self.files.nodes() {
-            if let Node::Validator(_) = node {
-                lantern_node::approve(&Config::load(&self.files.config(node))?, &draft)?;
-            }
+        clock.reach(self.at * SECOND).await;
+        self.await_roster().await;
+        for record in records {
+            (self.draft.descriptors.iter())
+                .for_each(|new| record.add(Event::Fault(new.seat, Fault::Amnesia)));
         }
-
-        self.await_roster(draft.number).await;
-        eprintln!(
-            "{:7.1} the roster is open",
-            clock.now() as f64 / SECOND as f64
-        );
-        NetworkFolder::keep_rosters(&self.files.root.join("network"), &self.folder.network);
-        for seat in seats {
-            (records.iter()).for_each(|record| record.add(Event::Fault(seat, Fault::Amnesia)));
-            self.start(seat)?;
-        }
-        while self.voting().await < count {
-            sleep(10 * ASK_EVERY).await;
-        }
-        eprintln!(
-            "{:7.1} every new key votes",
-            clock.now() as f64 / SECOND as f64
-        );
         std::future::pending().await
     }
 
-    /// Makes the key and the settings of the successor in `seat`.
-    fn describe(&self, seat: ValidatorId) -> Result<Descriptor> {
-        let (spec, network) = (&self.files.spec, &self.folder.network);
-        let model = Node::Validator(spec.with(Conduct::Honest)[0]);
-        let model = Config::load(&self.files.config(model))?;
-        let (name, path) = (format!("successor-{seat}"), self.files.successor(seat));
-        let (host, port) = (spec.host(Node::Validator(seat)).parse()?, reserve_ports(2)?);
+    /// Plays the part of this machine's operators: approves the roster, and starts the successors once it is open. It
+    /// ends only if that fails, and they stop when it is dropped.
+    pub async fn operate(
+        &self,
+        clock: Clock,
+        namespaces: &BTreeMap<Node, Namespace>,
+        logs: &Path,
+    ) -> Result<Infallible> {
+        let say = |news| eprintln!("{:7.1} {news}", clock.now() as f64 / SECOND as f64);
+        let (files, spec) = (&self.files, &self.files.spec);
+        clock.reach(self.at * SECOND).await;
+        for node in files.nodes() {
+            if let Node::Validator(_) = node {
+                lantern_node::approve(&Config::load(&files.config(node))?, &self.draft)?;
+            }
+        }
+
+        self.await_roster().await;
+        say("the roster is open");
+        NetworkFolder::keep_rosters(&files.root.join("network"), &self.folder.network);
+        let mut successors = Vec::new();
+        for new in &self.draft.descriptors {
+            let node = Node::Validator(new.seat);
+            if spec.is_emulated || spec.host(node) == files.host {
+                let command = [
+                    lantern()?.into(),
+                    "validator".into(),
+                    "--config".into(),
+                    self.configure(new)?.into(),
+                ];
+                let log = logs.join(name(new.seat)).with_extension("log");
+                let spawn = || Process::start(&command, &log);
+                successors.push((namespaces.get(&node)).map_or_else(spawn, |it| it.run(spawn))?);
+            }
+        }
+        while files.successors_voting().await?.unwrap_or(0) < successors.len() {
+            sleep(10 * ASK_EVERY).await;
+        }
+        say("every new key here votes");
+        std::future::pending().await
+    }
+
+    /// Writes the key and the settings of a successor, after those of a validator here. Returns the settings' path.
+    fn configure(&self, new: &Descriptor) -> Result<PathBuf> {
+        let files = &self.files;
+        let model = (files.nodes().into_iter()).find(|node| matches!(node, Node::Validator(_)));
+        let model = model.context("a successor needs a machine that has a validator")?;
+        let model = Config::load(&files.config(model))?;
+        let (host, port) = (new.endpoint.rsplit_once(':')).context("an endpoint has a port")?;
+        let (host, port) = (host.parse().ok(), port.parse()?);
+
+        let path = files.successor(new.seat);
+        let witness = model.witness.as_ref();
         let config = Config {
-            network: self.files.root.join("network"),
+            network: files.root.join("network"),
             key: path.with_file_name("key"),
             store: path.with_file_name("store"),
-            witness: model.witness.as_ref().map(|it| it.with_file_name(&name)),
-            listen: SocketAddr::new(host, port),
-            admin: SocketAddr::new(host, port + 1),
+            witness: witness.map(|it| it.with_file_name(name(new.seat))),
+            listen: SocketAddr::new(host.unwrap_or(model.listen.ip()), port),
+            admin: SocketAddr::new(host.unwrap_or(model.admin.ip()), port + 1),
             ..model
         };
         fs::create_dir_all(path.with_file_name(""))?;
         config.save(&path)?;
-
-        let file = KeyFile::generate(true);
-        file.create(&config.key)?;
-        let (previous, endpoint) = (network.rosters().id(), config.listen.to_string());
-        Ok(Descriptor::taking(
-            seat,
-            &name,
-            network,
-            &file.key(),
-            previous,
-            &endpoint,
-        )?)
+        key(&files.spec, new.seat).create(&config.key)?;
+        Ok(path)
     }
 
-    /// Returns once a gateway has proved the roster with this `number`.
-    async fn await_roster(&self, number: u16) {
+    /// Returns once a gateway has proved the roster.
+    async fn await_roster(&self) {
         let (network, gateways) = (&self.folder.network, &self.folder.peers.gateways);
         for gateway in gateways.iter().cycle() {
             if let Ok(response) = self.http.get(format!("{gateway}/v1/rosters")).send().await
                 && let Ok(RosterList { rosters }) = response.json().await
                 && network.learn(rosters).is_ok()
-                && network.rosters().number() >= number
+                && network.rosters().number() >= self.draft.number
             {
                 return;
             }
             sleep(ASK_EVERY).await;
         }
-    }
-
-    fn start(&mut self, seat: ValidatorId) -> Result<()> {
-        let path = self.files.successor(seat);
-        let admin = Config::load(&path)?.admin;
-        let command = [
-            lantern()?.into(),
-            "validator".into(),
-            "--config".into(),
-            path.into(),
-        ];
-        let spawn = || Process::start(&command, &self.logs.join(format!("successor-{seat}.log")));
-        let namespace = self.namespaces.get(&Node::Validator(seat));
-        let process = namespace.map_or_else(spawn, |it| it.run(spawn))?;
-        self.successors.push((process, admin));
-        Ok(())
-    }
-
-    /// How many successors vote.
-    pub async fn voting(&self) -> usize {
-        let mut count = 0;
-        for (_, admin) in &self.successors {
-            let ready = self.http.get(format!("http://{admin}/ready")).send().await;
-            count += usize::from(ready.is_ok_and(|it| it.status().is_success()));
-        }
-        count
     }
 }

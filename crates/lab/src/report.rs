@@ -86,6 +86,8 @@ pub struct Figures {
     #[serde(skip_serializing_if = "Option::is_none")]
     floor: Option<floor::Figures>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    replaced: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     p99_over_floor: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     promises: Option<Verdict>,
@@ -155,6 +157,8 @@ struct Merged {
     /// Where the gateways' payments spent their time: in all, and for those confirmed in each second.
     profile: Profile,
     stages: BTreeMap<u64, Totals>,
+    /// How many successors voted at the end, if any was started.
+    replaced: Option<u16>,
     machines: Machines,
 }
 
@@ -304,6 +308,7 @@ impl Merged {
             link_bytes: Some(BTreeMap::new()),
             profile: Profile::default(),
             stages: BTreeMap::new(),
+            replaced: None,
             machines: Machines::default(),
         }
     }
@@ -327,6 +332,7 @@ impl Merged {
                 }
                 Note::Machine(host, at_ms, time) => self.machines.add(host, at_ms, time),
                 Note::Sent(during, sent) => self.add_link_bytes(during, sent),
+                Note::Replaced(more) => *self.replaced.get_or_insert(0) += more,
                 Note::Mark(mark) => self.marks.push(mark),
                 Note::Failure(failure) => failures.push(failure),
             }
@@ -469,6 +475,7 @@ impl Merged {
                 .into(),
             machines: self.machines.between(start, end),
             floor: None,
+            replaced: self.replaced,
             p99_over_floor: None,
             promises,
             limits_missed: None,

@@ -6,6 +6,7 @@ mod folders;
 use common::{alone, assert_clean, lab, succeed};
 use folders::Machines;
 use std::{
+    io::{BufRead, BufReader},
     process::{Child, Stdio},
     time::SystemTime,
 };
@@ -94,6 +95,59 @@ fn machines_that_share_nothing_make_one_checked_run() {
         !lab(folder, merge).output().unwrap().status.success(),
         "a missing state voids the run"
     );
+}
+
+#[test]
+fn machines_that_share_nothing_give_a_dark_seat_a_new_key() {
+    let _alone = alone();
+    let folder = Machines(tempfile::tempdir().unwrap());
+    let folder = folder.0.path();
+    let hosts = [HOSTS[0], HOSTS[1]];
+    let port = lantern_net::reserve_ports(23).unwrap();
+    let network = format!("--validators 4 --faulty 1:dark --wallets 5000 --seed 1 --port {port}");
+    let places = format!(
+        "--validator-hosts {} --gateway-hosts {}",
+        hosts.join(","),
+        hosts[0]
+    );
+    for host in hosts {
+        let own = format!("--host {host} --dir {host} --cache cache");
+        succeed(folder, &format!("prepare {network} {places} {own}"));
+    }
+    let run = |line: String| Running(lab(folder, &line).spawn().unwrap());
+    let _up = hosts.map(|host| run(format!("up --dir {host}")));
+    for host in hosts {
+        succeed(folder, &format!("ready --dir {host}"));
+    }
+
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let mut replacing = hosts.map(|host| {
+        let mut command = lab(
+            folder,
+            &format!("replace --dir {host} --start-at {start} 1@1"),
+        );
+        Running(command.stderr(Stdio::piped()).spawn().unwrap())
+    });
+    let traffic = format!("--rate 100 --seconds 6 --replace 1@1 --start-at {start}");
+    succeed(
+        folder,
+        &format!("load --dir {} {traffic} --out load", hosts[0]),
+    );
+    for Running(child) in &mut replacing {
+        let mut lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().ends_with("every new key here votes")));
+    }
+    for host in hosts {
+        succeed(folder, &format!("state --dir {host} --out {host}.state"));
+    }
+
+    let states = hosts.map(|host| format!("{host}.state")).join(" ");
+    let result = succeed(
+        folder,
+        &format!("merge --cache cache --out out load {states}"),
+    );
+    assert_clean(&result, 600);
+    assert_eq!(result["replaced"], 1);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use crate::{
     traffic::{Rows, Shard, Traffic},
 };
 use anyhow::{Result, ensure};
-use futures_util::future::{OptionFuture, join_all, try_join_all};
+use futures_util::future::{OptionFuture, join_all, try_join, try_join_all};
 use lantern_checker::Comparison;
 use lantern_protocol::Millis;
 use serde_json::json;
@@ -221,8 +221,14 @@ pub async fn play_beside(
     }
     let namespaces = links.emulated.as_ref().map(Emulated::namespaces);
     let (files, namespaces) = (host.files.clone(), namespaces.unwrap_or_default());
-    let mut replacement = Replacement::new(files, folder.clone(), namespaces, &logs)?;
-    let replacing = (args.replace).map(|what| replacement.run(what, clock, &records));
+    let replacement = (args.replace).map(|what| Replacement::new(files, folder.clone(), what));
+    let replacement = replacement.transpose()?;
+    let mut replacing = Box::pin(OptionFuture::from(replacement.as_ref().map(|it| {
+        try_join(
+            it.follow(clock, &records),
+            it.operate(clock, &namespaces, &logs),
+        )
+    })));
     let loading = async {
         inject(&mut host, &mut links, &plan, clock, told).await?;
         let ended = try_join_all(loads).await?;
@@ -230,7 +236,7 @@ pub async fn play_beside(
     };
     let ended = tokio::select! {
         ended = loading => ended?,
-        Some(Err(error)) = OptionFuture::from(replacing) => return Err(error.context("replacing seats")),
+        Some(Err(error)) = &mut replacing => return Err(error.context("replacing seats")),
     };
     let pressed = pressed.await?;
     let examined = OptionFuture::from(examining).await.transpose()?;
@@ -248,8 +254,8 @@ pub async fn play_beside(
     let findings = OptionFuture::from(trial.map(Trial::end))
         .await
         .transpose()?;
-    let replaced = replacement.voting().await;
-    drop((host, replacement));
+    drop((host, replacing));
+    drop(records);
 
     let mut summaries = try_join_all(ended.into_iter().map(load::Ended::summary)).await?;
     let mut more = pressed.figures(&LoadSummary::timeline_of(&summaries));
@@ -263,9 +269,6 @@ pub async fn play_beside(
     }
     if let Some(lag_ms) = relay_lag_ms {
         more["relay_lag_ms"] = json!(lag_ms);
-    }
-    if args.replace.is_some() {
-        more["replaced"] = json!(replaced);
     }
     if let Some(wan) = wan {
         more["wan"] = json!(wan);

@@ -1,14 +1,17 @@
 //! `lantern-lab load`: one shard of the load, against a network that is already up.
 
 use crate::{
+    faults,
     load::{self, Load},
     measure::Clock,
     pressure,
+    replace::Replacement,
     summary::Summary,
     testnet::Files,
     traffic::{Shard, Traffic},
 };
 use anyhow::{Context, Result, ensure};
+use futures_util::future::{OptionFuture, try_join};
 use lantern_protocol::ValidatorId;
 use std::{fs::File, path::PathBuf, process::ExitCode};
 
@@ -42,6 +45,9 @@ pub struct Args {
     /// Scales the attack down, for a run whose load and machines are scaled down too.
     #[arg(long, default_value_t = 100)]
     abuse_percent: u64,
+    /// Follow `lantern-lab replace`, which is given the same.
+    #[arg(long, value_name = "K@T", value_parser = faults::count_at)]
+    replace: Option<(usize, u64)>,
     /// The summary to write, for `merge`.
     #[arg(long)]
     out: PathBuf,
@@ -97,9 +103,18 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
         Some(clock) => clock,
         None => armed.soonest().await?,
     };
+    let replacement =
+        (args.replace).map(|what| Replacement::new(files.clone(), folder.clone(), what));
+    let replacement = replacement.transpose()?;
     let (record, load) = armed.start(clock)?;
+    let records = [record.clone()];
+    let following = replacement.as_ref().map(|it| it.follow(clock, &records));
     let pressed = pressure.start(files, folder, clock, record, span);
-    let (ended, pressed) = tokio::try_join!(load, pressed)?;
+    let (ended, pressed) = tokio::select! {
+        ended = try_join(load, pressed) => ended?,
+        Some(Err(error)) = OptionFuture::from(following) => return Err(error),
+    };
+    drop(records);
 
     let summary = ended.summary().await?;
     if let Some(figures) = pressed.figures(&summary.timeline).get("abuse") {

@@ -150,6 +150,23 @@ impl Files {
         self.root.join(format!("successor-{seat}/config.toml"))
     }
 
+    /// How many of the successors here vote, unless none has been started.
+    pub async fn successors_voting(&self) -> Result<Option<usize>> {
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(Duration::from_secs(5))
+            .build()?;
+        let mut count = None;
+        for seat in 0..self.spec.validators {
+            if let Ok(config) = lantern_node::Config::load(&self.successor(seat)) {
+                let ready = http.get(format!("http://{}/ready", config.admin)).send();
+                let votes = ready.await.is_ok_and(|it| it.status().is_success());
+                *count.get_or_insert(0) += usize::from(votes);
+            }
+        }
+        Ok(count)
+    }
+
     /// The store of `node`.
     pub fn store(&self, node: Node) -> PathBuf {
         self.home(node).join("store")

@@ -87,6 +87,8 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
     };
 
     let mut notes = Monitor::read(files)?;
+    let voting = files.successors_voting().await?;
+    notes.extend(voting.map(|count| Note::Replaced(count as u16)));
     let mut ledgers = Vec::new();
     for (&id, line) in honest.iter().zip(&lines) {
         // A store's incarnation is zero until it has recovered.

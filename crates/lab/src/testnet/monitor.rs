@@ -82,6 +82,8 @@ pub enum Note {
     Sent((Millis, Millis), Option<Vec<u64>>),
     /// A validator has taken so many more transfers on a vouch, and has checked so many itself.
     Vouched(Node, u64, u64),
+    /// So many of this machine's successors voted at the end.
+    Replaced(u16),
 }
 
 /// Samples nodes until it is dropped.
