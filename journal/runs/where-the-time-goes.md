@@ -8,3 +8,52 @@ Since 0.2.0 the payment feed, siblings, overload and recovery have all been rebu
 How far is a payment from the least time that these machines could need? Is the rest common to all validators, or the tail of a few? And what gives first as the load rises?
 
 Every quorum waits for the slowest of 67 machines, and 32 cores carry 100 validators at only 500 transfers a second. So the smallest cluster that answers has a machine for each honest validator, 24 for gateways, and 24 for the load.
+
+## The machines, and the limit
+
+Each honest validator had a virtual machine of eight cores, each gateway six, and each shard of the load four, in four regions with round trips of 65 to 220 ms.
+All were AMD EPYC with IFMA, of more than one generation, and shared with other tenants. Idle cores polled. Every run had 100 validators and 40 million wallets, with 1% of senders crashing, 300 reads and 120 SDK payments a second, and no vouches.
+
+**The limit for one payment** is the least round trip to the furthest of its quorum, as each link measured it, plus one sync of about 3 ms. With 33 dark the quorum is all 67, so that is 188 ms for the mean payment.
+For p99 it is **223 ms,** since half of all payments start in Europe or Asia, which are 220 ms apart.
+
+**The limit for the rate** is a validator's processor. A signature needs 0.7 µs, by its count of IFMA instructions, and all else about 0.55. So eight cores could settle six million a second. A gateway's link would give out long before that: it sends 117 bytes to each of 67 validators for a transfer.
+
+`phases_ms` in the lab's result gives the phases, and `breakdown` the last voter's stages. Processor time is each thread's `schedstat`, read every second.
+
+## Before any speed work: `c296ccb9`
+
+The lab chose Commonware's verifier, which is three times as fast as the default of that commit.
+**The loads' records were lost,** because we fetched four runs' at once and went over a limit on size. So **the checker judged none of these runs,** and the times are the gateways' own, rounded down by up to an eighth, beside one shard in Asia whose last line survived.
+
+| Times in ms | 33 dark, 150,000 a second | 33 dark, 500,000 offered | Asia cut off for 8 s | 33 attacking, hostile senders |
+|---|---|---|---|---|
+| **How long:** at the gateways, p50; p99 | 295; 852 | 1,180; 7,340 | 426; 10,486 | Lost |
+| At a wallet in Asia, p50; p99 | 406; **967** | 21,496; never | 885; 13,369 | 1,008; **6,029** |
+| That p99, over the limit | 4.3 | | | 27 |
+| Settled a second | All | **270,000** | 230,000 to 280,000 while it drained. Normal after **17 s** | All |
+| **Phases** of the mean payment, since its batch left: half of the quorum / 90% / the last | | | | |
+| The least that the vote could take | 92 / 185 / 185 | 94 / 186 / 187 | | |
+| The batch has arrived | 63 / 103 / 122 | 89 / 133 / 155 | | |
+| Verified | 74 / 113 / 170 | 114 / 168 / 377 | | |
+| Locked | 76 / 115 / 213 | 124 / 195 / 547 | | |
+| Synced | 78 / 118 / 235 | 128 / 202 / 565 | | |
+| The vote is back | 140 / 215 / **312** | 192 / 289 / **629** | | |
+| The same, for the slowest 1% | 158 / 240 / **700** | 228 / 340 / 678 | 213 / 330 / 600 | |
+| Before it left, in the gateway's queue: mean; slowest 1% | 51; 314 | 834; 10,212 | 2,025; 12,252 | |
+| **Up to the 90%,** a vote's mean time: distance | 89 | 93 | | |
+| Sending, beyond that | 16 | 44 | | |
+| Computing | 9 | 19 | | |
+| On disk | 2.5 | 4 | | |
+| Waiting for a thread | 2 | 15 | | |
+| The median validator's machine, %: computing; in the kernel; idle; stolen | 31; 11; 50; 5 | 45; 12; 37; 5 | 28; 10; 57; 4 | 48; 19; 27; 7 |
+| Its verifying threads, and its rules, % of a core | 195; 37 | 283; 50 | 172; 36 | 197; 46 |
+| **Why the last were last** | Two machines lost 45% and 26% to steal, and were last for 70% of the slowest hundredth | One slower machine was last for 57%. Its verifying threads ran for 364% and waited for 270% | The same machine, for 38% | Not traced. An attacker shares half of the machines, and takes two cores |
+
+**Nine tenths of the quorum are within 30 ms of the limit. The rest of the time is the tail, and the tail is whichever machine is slowest.** With 33 dark its work cannot be spread, moved or repeated, since the quorum needs its own vote.
+What is left is to give every validator so little to do that the slowest never queues: at 150,000 a second the median one spent 13 µs a transfer on its verifying threads, and 2.5 in its rules.
+
+The gateway's queue follows from that. When the last voter is late, batches are sent further apart and the window fills, which was 142 ms of the slowest hundredth's 314.
+At 500,000, payments also waited 471 ms for the check of their signatures while that thread was a quarter busy, and the engine's busiest function was a lookup in `Holdings`.
+
+Under attack, gateways spent 61% of a core on checking long replies, the hostile senders' transfers took 50 s more to clear, and the network had not come to rest 200 s after the load. We stopped waiting, so no state was taken.
