@@ -38,6 +38,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [A seeded mix of all three wallets](decisions/a-seeded-mix-of-wallets.md) | One test holds three SDKs on two devices to the final ledger. | Holds |
 | [Lineups](decisions/lineups.md) | One rule for lost disks, twins and new keys: a quorum counts only among the lives that its batch names. | Holds |
 | [Building lineups](decisions/building-lineups.md) | Which of its rules are in the code, where they depart from it, and what liars who claim cost. | Holds |
+| [Images](decisions/images.md) | A pause is a break, a word deletes the last row, and the stamp holds the files' identity. | Holds |
 | [Keepers and names](decisions/keepers-and-names.md) | A life has one witness or row. An upgraded seat leaves life 0 with no pause. | Holds |
 | [New keys](decisions/keys.md) | A roster gives up to `f` seats new keys, which join as new lives. | Holds |
 | [The switch](decisions/the-switch.md) | What real processes needed to run version 2, and what their runs showed. | Holds |

@@ -298,7 +298,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z300](Z300-trust-disk-and-an-accepted-loss.md) |  | With `trust_disk`, an accepted loss did without the locks that survived | Fixed |
 | [Z301](Z301-disks-that-fail-in-turn.md) |  | Disks that fail in turn count against a doubt as if they had failed at once | Fixed |
 | [Z302](Z302-a-restored-row-and-a-displaced-process.md) |  | A restored row lets a displaced process vote again | Fixed |
-| [Z400](Z400-a-restored-row-and-a-whole-copy.md) |  | A restored row vouches for a store whose whole copy has voted | A limit in part; the rest is open |
+| [Z400](Z400-a-restored-row-and-a-whole-copy.md) |  | A restored row vouches for a store whose whole copy has voted | Fixed, but for a proved limit |
 | [Z401](Z401-a-reporter-forgets-a-successor.md) |  | A peer that loses its disk forgets a successor | Fixed |
 | [Z402](Z402-a-key-file-from-before-enrolment.md) |  | A key file from before enrolment runs with no anchor | Fixed |
 | [Z320](Z320-a-crawl-after-an-opening.md) |  | Payments that were sent with an opening went one at a time | Fixed |
@@ -494,7 +494,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Fixed |
 | [U1](U1-resuming-after-a-loss-can-pay-twice.md) | 1 | Resuming after a loss can pay twice | Fixed |
 | [U2](U2-a-twin-goes-unnoticed.md) | 1 | With no anchor, a twin votes beside the validator, and nothing notices | Fixed in version 2 |
-| [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | A limit in part; the rest is open |
+| [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | Fixed, but for a proved limit |
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
 | [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | A limit |
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed in version 2 |
@@ -556,7 +556,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U66](U66-failing-syncs-and-power-cuts.md) | 3 | No test failed a sync, or cut a shop's power | Partly fixed |
 | [U67](U67-parsers-that-were-not-fuzzed.md) | 3 | Some parsers were not fuzzed | Partly fixed |
 | [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
-| [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | A limit in part; the rest is open |
+| [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | Fixed, but for a proved limit |
 | [V1b](V1b-eighteen-old-disks.md) | 1 | Among 100 validators, 18 old disks were enough to spend twice | Fixed |
 | [W27](W27-two-devices-split-the-votes.md) | 2 | two honest devices split the votes, and money is held | A limit in part; the rest is open |
 | [W30a](W30a-two-primaries.md) | 1 | With two primaries, two processes with one key both vote | Fixed in version 2 |
@@ -919,16 +919,16 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4240](Z4240-what-the-thawing-mocks-showed.md) | 2 | TypeScript sent a timed-out payment without asking its shop, and waited out a final refusal (Z4241) | Fixed |
 | [Z4242](Z4242-twins-of-misread-input.md) | 2 | The command took `1.000` for one, and the SDKs made a folder named `~` (Z4243) | Fixed |
 | [Z3103](Z3103-a-dead-connection.md) | 2 | After a change of network, a payment waits on a dead connection | Fixed |
-| [Z4300](Z4300-a-word-leaves-the-last-life-open.md) | 1 | After a true `trust`, a whole copy of the last life can still vote | Partly fixed |
+| [Z4300](Z4300-a-word-leaves-the-last-life-open.md) | 1 | After a true `trust`, a whole copy of the last life can still vote | Fixed, but for a likely limit |
 | [Z4302](Z4302-a-witness-follows-a-lost-store.md) | 1 | A witness that has followed a lost store vouches for another old disk | Fixed |
 | [Z4303](Z4303-a-copy-of-a-store-that-has-jumped.md) | 2 | A copy that was made during a recovery only steps | Fixed |
 | [Z4304](Z4304-a-row-that-is-taken-again.md) | 2 | A row that was left and taken again no longer proves a disk old | Fixed |
-| [Z4305](Z4305-twins-of-two-seats-outlast-life-0.md) | 2 | Twins from before the switch can outlast every seat's leaving life 0 | Open |
+| [Z4305](Z4305-twins-of-two-seats-outlast-life-0.md) | 2 | Twins from before the switch can outlast every seat's leaving life 0 | A likely limit |
 | [Z4306](Z4306-the-switch-drops-a-word.md) | 3 | A store that slept through the switch forgets its operator's word | Fixed |
 | [Z4307](Z4307-a-founders-row-has-no-address.md) | 3 | A founder takes life 0 from its row at any address | Fixed |
 | [Z4350](Z4350-an-archive-thins-away-receipts.md) | 1 | An archive thins away the receipts that it was missing | Fixed |
 | [Z4351](Z4351-a-shunned-liar-comes-back-as-a-stranger.md) | 1 | A shunned liar stops checkpoints as a stranger | Fixed |
-| [Z4352](Z4352-a-liar-frames-an-honest-seat.md) | 2 | A liar can have an honest seat named as a withholder | Open |
+| [Z4352](Z4352-a-liar-frames-an-honest-seat.md) | 2 | A liar can have an honest seat named as a withholder | Fixed |
 | [Z4353](Z4353-a-lowered-meter-starves-deliveries.md) | 3 | Once the meter is lowered, one client can starve others' deliveries | Open |
 | [Z4354](Z4354-forged-splices-hold-up-an-import.md) | 3 | A forged parcel's splices can hold up an import | Open |
 | [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Open |

@@ -1,6 +1,6 @@
 # U3: An anchor that goes back with the disk vouches for it
 
-> 2027-01-09, `619b9194`. Rank 1. **A limit in part, by the proof below. The rest is open.**
+> 2027-01-09, `619b9194`. Rank 1. **A limit in part, by the proof below. The rest is fixed.**
 
 ## The proof, for a second reader
 
@@ -17,13 +17,14 @@ In the second history A, C and L must certify a payment in T's slot, within some
 |---|---|
 | A dump, logical replication, a promotion, or a recovery to a point in time | The row's stamp, but for one time in a million |
 | A base backup or a copy of its files, at another address | The life's keeper, which includes the address |
-| The same, at the same address, with no promotion | Nothing. It differs from a crash only in its files' identities, which the anchor's role may not read |
+| The same, at the same address, with no promotion | The stamp, which holds when the files were made |
+| A cold copy that is put back in place, and spares the files that are the same, as `rsync` does | Nothing, if the role may see files. It differs from a crash only in files that the server writes again before any client connects |
 
 A row with no stamp now counts as restored. In each case the disk must be an exact image too, or the witness or the `home` file gives it away.
 
 `nor_does_one_that_goes_back_with_the_files_of_its_anchors_server`, in `traps/amnesia.rs`, shows the limit, as does `RowGoesBack` in the model of keepers.
 
-A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for a base backup, or a copy of the server's files, that starts with no promotion.
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). A base backup, or a copy of the server's files, is [now caught by the stamp](../decisions/images.md#the-stamp-holds-the-files-identity). `cli/tests/anchor/words.rs` has the tests.
 
 ## Before that
 

@@ -1,6 +1,6 @@
 # V1a: With no anchor, a witness vouches for a disk that has forgotten votes
 
-> 2027-01-09, `619b9194`. Rank 1. **A limit in part, by the proof below. The rest is open.**
+> 2027-01-09, `619b9194`. Rank 1. **A limit in part, by the proof below. The rest is fixed.**
 
 ## The proof, for a second reader
 
@@ -14,13 +14,13 @@ In the second history one validator is faulty, so P5 has A, C and L certify a pa
 That covers a design that watches for a jump of its clock, since the pause has the same jump. It covers one that asks its peers first, since it cannot wait for B.
 It also covers **an operator's word that comes back,** in a witness that is not in memory, and **a second `lantern init`** for a key that has run. There the second history is the first start, or the start after a true word, beside a dark B.
 
-**What a design can do** is to notice more often when B is *not* slow. Ours asks every peer at a start, and asks again when a peer follows its log from beyond the end. A resumed snapshot votes until then. To ask first would make the attacker delay B by a round trip more, which it may.
+**What a design can do** is to notice more often when B is *not* slow. Ours asks every peer at a start, and asks again when a peer follows its log from beyond the end.
 
 **What lineups closed:** a run of the key elsewhere. That takes a new life, so the first machine's votes are void whatever its witness says.
 
 `with_no_anchor_a_disk_that_goes_back_with_its_witness_is_not_noticed`, in `traps/amnesia.rs`, shows the limit, as does `WitnessGoesBack` in the model of keepers.
 
-A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for a resumed snapshot whose clock has jumped, and whose peers have followed it further.
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). A snapshot whose clock has jumped [now asks its peers first](../decisions/images.md#a-pause-is-a-break), under version 2. `traps/pauses.rs` has the tests.
 
 ## Before that
 

@@ -1,6 +1,6 @@
 # Z400: A restored row vouches for a store whose whole copy has voted
 
-> 2027-01-09, `619b9194`. Rank 1. **A limit in part, by the proof below. The rest is open.**
+> 2027-01-09, `619b9194`. Rank 1. **A limit in part, by the proof below. The rest is fixed.**
 
 ## The proof, for a second reader
 
@@ -16,7 +16,7 @@ To have every start take a new life is no help: the clone could tell only B and 
 
 `a_restored_row_does_not_vouch_for_a_store_whose_copy_has_voted`, in `traps/takeovers.rs`, shows the limit.
 
-A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for a base backup, or a copy of the server's files, that starts with no promotion.
+A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). A base backup, or a copy of the server's files, is [now caught by the stamp](../decisions/images.md#the-stamp-holds-the-files-identity). `cli/tests/anchor/words.rs` has the tests.
 
 ## Before that
 

@@ -1,6 +1,6 @@
 # Z4305: Twins from before the switch can outlast every seat's leaving life 0
 
-> 2027-01-10, `66bc7c88`. Rank 2. **Open.**
+> 2027-01-10, `66bc7c88`. Rank 2. **A likely limit, by the proof below.**
 
 ## How it showed
 
@@ -16,9 +16,24 @@ By reading, the limit is also too short for one seat. A twin that passed its sur
 
 The proof of lineups needs each life to have one history, and life 0 has two. Version 1 could spend twice in the same way, so this is no new fault.
 
-## What would mend it
+## The proof, for a second reader
 
-No rule can reach processes that hear only each other and liars. So the limit must say that it lasts until those processes end.
+**The claim.** No release can mend this, if 0.2.0's receipts verify for ever, and a seat whose machine is lost can be replaced.
+
+1. A0 and B0 run 0.2.0, and are cut off from every honest peer. Standbys replace them, one after the other. Any rules at all then open, and the standbys, C and L certify T. A sender shows U to A0, B0 and L.
+2. The same, but A0 and B0 were destroyed when they were cut off. Nobody signs U.
+3. There are no standbys, and nobody has seen T. The three certify U, as in 1.
+
+Three parties could refuse, and none can.
+
+- **A0 and B0** run code that has shipped, and no message reaches them. 0.2.0 votes while it is cut off from its peers.
+- **The standbys and C** get the same messages in 1 as in 2, where they must go on paying.
+- **A verifier** that has only the genesis gets the same bytes for U in 1 as in 3, where they are a true receipt. New keys do not help, since the old committee's receipts must still verify.
+
+So it is version 1's double spend ([U2](U2-a-twin-goes-unnoticed.md)), and lasts until fewer than `f + 1` such seats have a process left.
+
+**What a design could still do.** A verifier that knows the roster could refuse a receipt of life 0 that is dated well after it. Receipts do not show their lineup, so that takes a new format in every SDK, and it guards no older or offline verifier.
+A twin of *this* build could stop once it has heard no peer for a while. That breaks P5 for a direct wallet that reaches validators which cannot reach each other, and a stray process is the one least likely to have been upgraded. Neither was built.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Z4352: A liar can have an honest seat named as a withholder
 
-> 2027-01-10, `bea2f6a2`. **Open.**
+> 2027-01-10, `bea2f6a2`. **Fixed.**
 
 ## How it shows
 
@@ -17,10 +17,32 @@ It names only the `f` highest, so framed seats can push the real withholders off
 Operators who believe it shun an honest seat, and not the liar. That is worse than doing nothing. The liar gives that seat one receipt that nobody else has, and goes dark. No quorum can then be followed, so **every read waits, of any account, until the seat is no longer shunned.** A test shows that too. Restarts and recoveries need the same feeds.
 No answer is wrong. But operators who go on to replace that seat leave the liar in place.
 
-## What might mend it
+## The fix
 
-To excuse a refusal for want of funds lets a withholder give that excuse. A collector could instead count only a transfer that it could itself have accepted several seconds before, in funds, depth and recipient. A liar could then hide by spending its stock sooner, as it already can behind a gap. Neither was built.
+**No refusal counts, and no absence.** A collector counts a signer only while that answers its polls, and none of its batches. It asks such a peer again every 1.5 s, with a batch that is out of date, which an honest one turns down at once, whatever its ledger or its disk.
+The counts show only after a round trip's bound of that, which is 6 s, and one answer takes back the recent ones. The excuse for a gap, the wait for late votes, the lists of suspects and the tenth that status left out as noise are all gone.
+
+Liars cannot bring that silence about. Whoever can drop chosen messages inside an honest link's TLS could, and so could a seat that is too overloaded to read a request for 6 s, until it reads one.
+
+| Option | Why it lost |
+|---|---|
+| Count only a transfer that the collector could have accepted for several seconds | A stock keeps honest peers behind for longer: that is the attack. And the liar hides anyway, by funding its stock afresh |
+| Count every silence | A liar waits for an honest seat's restart. The old test on real processes did just that: its "liar" was a killed process whose vote turned up |
+| Need `2f + 1` reports | The test frames a seat at every honest collector. And one honest validator that is down would hide every liar |
+| A seat that refused a collector must give it that vote, and wait, before it signs for anyone else | It would convict false refusals. But it holds up honest payments, and the liar plays dark instead |
+| Trace each receipt to its source, and cut the link between two seats that disagree | It is sound, and needs no name. But each lost turn may cut only one link, and it takes `f + 1` to convict: 1,122 turns among 100 |
+
+## What it costs, and a proof for a second reader
+
+A liar that answers collectors with a false refusal is no longer named. Operators are then left with a guess ([L2](L2-spoiled-turns.md)).
+
+**No rule names every withholder, and no honest seat.** Take collector A, honest B, and seats C and D. A credit funds T, and A and B have it.
+
+1. C is honest, and lacks the credit, so it refuses T. D lies, and shows a rival. C gets the credit, and signs T for D, who springs the certificate.
+2. D is honest, and holds that rival. C lies: it refuses for want of the credit, and later signs and springs the certificate, through a stranger.
+
+With a stranger as the carrier in both, A and B get the same messages, and C and D each accuse the other. A bound on C's lag would tell them apart only if T waited longer than that, and the liar chooses when it is funded.
 
 ## Tests
 
-In [`stocks/shunning.rs`](../../crates/sim/tests/stocks/shunning.rs), `a_liar_has_no_honest_seat_counted_as_a_withholder` is expected to fail. `reads_wait_while_an_honest_seat_is_shunned…` shows the cost.
+In [`stocks/shunning.rs`](../../crates/sim/tests/stocks/shunning.rs), `a_liar_has_no_honest_seat_counted_as_a_withholder` and `nor_one_that_was_down_or_paused`. `reads_wait_while_an_honest_seat_is_shunned…` shows the cost.

@@ -18,7 +18,7 @@ Each only skips what has settled, or refuses what may be brought again.
 1. **A feed lists a receipt with its last slot.** A follower that has settled that slot passes over it, in that feed alone. If the feed is a proposer's or a backup's, it remembers the slot in case the cut names the receipt.
 2. **Log the smaller proof.** If a batch is not in the log, and receipts for its new runs weigh under half of it, those are logged. They keep its header, and so its date.
 3. **Meter what callers have logged:** 256 entries a second, and eight seconds' worth at once. A large entry counts once more for each 16 KiB. Feeds, a batch's first certificate, listed gateways' own batches and whatever has settled are free. Listed gateways have a meter of their own.
-4. **Show who withholds.** A collector that a quorum has answered remembers who did not cover each transfer that fell short. If a certificate for it comes later, it counts those of them that signed. `lantern status --checkpoints` shows only what over `f` validators report, so liars cannot invent a count.
+4. **Show who withholds** ([since narrowed](../bugs/Z4352-a-liar-frames-an-honest-seat.md#the-fix)). A collector that a quorum has answered remembers who did not cover each transfer that fell short. If a certificate for it comes later, it counts those of them that signed. `lantern status --checkpoints` shows only what over `f` validators report, so liars cannot invent a count.
 5. **An operator can shun up to `f` seats,** with no restart. The validator takes no entry from them. It still votes for them, and serves them.
 
 A transfer stays unfinishable only if one of its signers withholds its vote. So a stock exposes a validator, and cannot be refilled once none is left.
@@ -81,7 +81,7 @@ Not run: `solo`, the scenarios of faults at size, a mixed network with 0.2.0, a 
 | Payments | Go on until the disks fill |
 | Reads | Wait while a backlog drains. By arithmetic, 4,000 reserves could block them throughout |
 
-[A tester](../runs/besieging-checkpoints.md) then passed the shunning with free first certificates, which is fixed, and framed honest seats, which is not.
+[A tester](../runs/besieging-checkpoints.md) then passed the shunning with free first certificates, which is fixed, and framed honest seats, which is too.
 
 These are argued, and not tested:
 

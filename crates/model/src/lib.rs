@@ -18,6 +18,8 @@
 //! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`lineups`] has lives, floors, the three counts and new keys, among four to eight.
 //! - [`keepers`] has the witness and the rows that keep a life to one history, as anchors are added, moved and dropped.
+//! - [`witnesses`] has a witness that knows only a length, while volumes are cloned and moved.
+//! - [`images`] has a machine that comes back from before a vote or a word, and the row or the peers that stop it.
 //! - [`names`] has a seat that leaves life 0 while it votes, beside a twin.
 //! - [`ballots`] has the choice of a roster, across lives.
 //! - [`shares`] has the shares of a short receipt, with recovery.
@@ -37,6 +39,7 @@ pub mod checkpoints;
 pub mod credits;
 pub mod denials;
 pub mod doubt;
+pub mod images;
 pub mod keepers;
 pub mod lanes;
 pub mod lineups;
@@ -50,6 +53,7 @@ pub mod send_log;
 pub mod shares;
 pub mod takeover;
 pub mod tenure;
+pub mod witnesses;
 
 pub use attack::Finding;
 

@@ -1,6 +1,6 @@
 //! What `lineups.rs` takes for granted: a life has one history, and a seat that has left life 0 is rid of its twins.
 
-use lantern_model::{Finding, keepers, names};
+use lantern_model::{Finding, images, keepers, names, witnesses};
 
 fn holds(finding: Finding) {
     assert_eq!(finding.schedule, None);
@@ -31,6 +31,50 @@ fn each_rule_of_keepers_is_needed_and_each_limit_is_real() {
         RowGoesBack,
     ] {
         breaks(flaw, keepers::Case(Some(flaw)).attack());
+    }
+}
+
+#[test]
+fn a_witness_needs_only_a_length() {
+    holds(witnesses::Case(None).attack());
+}
+
+#[test]
+fn each_rule_of_witnesses_is_needed() {
+    use witnesses::Flaw::*;
+    for flaw in [
+        DoubtIsNotLogged,
+        ClaimIsNotLogged,
+        FollowsALostStore,
+        SpanGrowsWithALostStore,
+        ExposesNothing,
+    ] {
+        breaks(flaw, witnesses::Case(Some(flaw)).attack());
+    }
+}
+
+#[test]
+fn no_image_of_a_machine_spends_twice() {
+    use images::Image::*;
+    for image in [Anchored, SeesAJump, SeesNothing] {
+        holds(images::Case(image, None).attack());
+    }
+}
+
+#[test]
+fn each_rule_against_images_is_needed_and_each_limit_is_real() {
+    use images::{Flaw::*, Image::*};
+    for (image, flaw) in [
+        (Anchored, WordLeavesTheRow),
+        (Anchored, StampIgnoresFiles),
+        (SeesAJump, VotesAtOnce),
+        (SeesAJump, LogGrowsWhileItAsks),
+        (SeesAJump, APeerHasMissedAll),
+        (SeesNothing, ShownRaisesNoFloor),
+        (SeesNothing, APeerHasMissedAll),
+        (SeesNothing, APeerVotedBeforeItHeard),
+    ] {
+        breaks(flaw, images::Case(image, Some(flaw)).attack());
     }
 }
 

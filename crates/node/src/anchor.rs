@@ -145,7 +145,15 @@ impl Line {
                     sync_at_start(storage, restore.snapshot(), log);
                     swap = Some(next);
                 }
-                Step::Hold(held) => return Ok(*held),
+                Step::Hold(held) => {
+                    if !self.database.sees_files() {
+                        tracing::warn!(
+                            "each restart of the anchor's server will count as a restore; to avoid that, \
+                             GRANT EXECUTE ON FUNCTION pg_stat_file(text, boolean) to this role"
+                        );
+                    }
+                    return Ok(*held);
+                }
                 Step::Left => return Err(Problem::Left.into()),
                 // If it exited, whatever restarts it would have it try again, and win when the other next restarts.
                 Step::Yield => {

@@ -11,7 +11,7 @@
 use crate::{Config, stamp};
 use lantern_net::{FileError, KeyFile};
 use lantern_postgres::Servers;
-use lantern_protocol::{Digest, Millis, Network, decode, encode, time::WallTime};
+use lantern_protocol::{Address, Digest, Millis, Network, decode, encode, time::WallTime};
 use lantern_validator_rules::{
     RowVersions,
     anchor::{Head, Row, Swap},
@@ -155,6 +155,10 @@ pub enum Problem {
     OtherTable,
     #[error("the row in lantern_anchors is malformed; delete it, and the validator asks its peers")]
     MalformedRow,
+    #[error("its URL is damaged in the store, or was sealed under another key")]
+    Forgotten,
+    #[error("its row has got further than this store")]
+    Ahead,
     #[error("the anchor did not answer within {} s", TIMEOUT.as_secs())]
     Silent,
     #[error("the anchor failed: {0}")]
@@ -200,6 +204,8 @@ pub(crate) struct Database {
     /// The leaving that the key's enrolment follows, unless an older build enrolled it.
     pub enrolled_after: Option<Millis>,
     connection: Option<PgConnection>,
+    /// Whether the role of that connection may see when the server's files were made, for the [`stamp`].
+    sees_files: bool,
 }
 
 impl Database {
@@ -213,6 +219,24 @@ impl Database {
         let Some(url) = config.anchor_url() else {
             return Ok(None);
         };
+        let database = Self::at(url, network, key.key().address())?;
+        let enrolment = key.enrolment().filter(|_| !has_lineups);
+        let (table, id, enrolled_after) = match enrolment.filter(|it| it.0 == database.name()) {
+            None => (Table::Any, None, None),
+            Some((_, None, _)) => (Table::ByRow, None, None),
+            Some((_, id, time)) => (Table::ById, id.map(Into::into), time),
+        };
+        Ok(Some(Self {
+            has_lineups,
+            table,
+            id: Arc::new(Mutex::new(id)),
+            enrolled_after,
+            ..database
+        }))
+    }
+
+    /// The row of the key `me` at `url`, under version 2.
+    pub fn at(url: &str, network: &Network, me: Address) -> Result<Self, Problem> {
         let mut servers: Servers = url.parse().map_err(Problem::Malformed)?;
 
         // Whoever can answer for the anchor can make the validator vote twice. So TLS is never left to chance.
@@ -220,23 +244,17 @@ impl Database {
         if !is_test {
             servers = servers.with_verified_tls().map_err(Problem::Malformed)?;
         }
-        let enrolment = key.enrolment().filter(|_| !has_lineups);
-        let (table, id, enrolled_after) = match enrolment.filter(|it| it.0 == servers.name()) {
-            None => (Table::Any, None, None),
-            Some((_, None, _)) => (Table::ByRow, None, None),
-            Some((_, id, time)) => (Table::ById, id.map(Into::into), time),
-        };
-        let me = key.key().address();
-        Ok(Some(Self {
+        Ok(Self {
             servers: servers.called_by("lantern-validator"),
             is_test,
-            has_lineups,
+            has_lineups: true,
             key: format!("'{}', '{}'", hex::encode(network.id().0), hex::encode(me.0)),
-            table,
-            id: Arc::new(Mutex::new(id)),
-            enrolled_after,
+            table: Table::Any,
+            id: Arc::default(),
+            enrolled_after: None,
             connection: None,
-        }))
+            sees_files: false,
+        })
     }
 
     /// Its hosts and its database, as the settings name them.
@@ -359,6 +377,23 @@ impl Database {
         self.run(&change).await.map(drop)
     }
 
+    /// Deletes the row, if it is still that `row`. Returns whether there is now none.
+    pub async fn delete(&mut self, row: Row) -> Result<bool, Problem> {
+        let (Row::Held(head, _) | Row::Restored(head)) = row else {
+            return Ok(true);
+        };
+        let (key, head) = (&self.key, quoted(head));
+        let change = format!(
+            "DELETE FROM lantern_anchors WHERE (network, validator) = ({key}) AND head = {head};"
+        );
+        Ok(self.run(&change).await?.0 == Row::Empty)
+    }
+
+    /// Whether a restart of the server that last answered can be told from a restored copy of its files.
+    pub fn sees_files(&self) -> bool {
+        self.sees_files
+    }
+
     /// Returns the row and a time. It knows of no enrolment from then on.
     pub async fn ask_with_time(&mut self) -> Result<(Row, WallTime), Problem> {
         let (row, answer) = self.commit("", &self.key.clone()).await?;
@@ -432,7 +467,7 @@ impl Database {
             _ => format!("(SELECT id FROM ({LABEL}) AS it)"),
         };
         // A table that has lost its id has been restored.
-        let is_foreign = stamp::is_foreign(table == Table::ByPlace || self.has_lineups);
+        let is_foreign = stamp::is_foreign(table == Table::ByPlace, self.has_lineups);
         let change = change.replace(IS_FOREIGN, &is_foreign);
         let statements = format!(
             "SET LOCAL statement_timeout = {}; {guard} {change}
@@ -450,6 +485,7 @@ impl Database {
                 Some(connection) => connection,
                 None => self.connect().await?,
             };
+            let statements = stamp::complete(&statements, self.sees_files);
             let query = sqlx::raw_sql(AssertSqlSafe(statements));
             let mut answers = query.fetch_all(&mut connection).await?;
             let answer = answers.pop().ok_or(sqlx::Error::RowNotFound)?;
@@ -466,11 +502,14 @@ impl Database {
         }
     }
 
-    async fn connect(&self) -> Result<PgConnection, Problem> {
+    async fn connect(&mut self) -> Result<PgConnection, Problem> {
         if !self.is_test && self.servers.include_this_machine().await? {
             return Err(Problem::SameMachine);
         }
-        Ok(self.servers.primary().await?.connection)
+        let mut connection = self.servers.primary().await?.connection;
+        let answer = sqlx::raw_sql(stamp::SEES_FILES).fetch_one(&mut connection);
+        self.sees_files = answer.await?.try_get(0)?;
+        Ok(connection)
     }
 }
 

@@ -49,7 +49,7 @@ pub(crate) fn register(conduct: &Conduct, registry: &mut Registry) {
 
     registry.register(
         "withheld_votes",
-        "Transfers that a peer gave no vote to finish, though it had signed their certificates",
+        "Transfers that a peer signed for someone else, while it ignored the batches that would finish them",
         counter(|peer| peer.withheld),
     );
     registry.register(

@@ -11,7 +11,7 @@ use crate::{
     disk::mend,
     farewell::Holdings,
     files::{Files, declare_alone, declare_old, declare_unanchored, now, record},
-    home,
+    former, home,
     salvage::{Salvage, read},
 };
 use futures_util::future::join_all;
@@ -129,6 +129,7 @@ pub(crate) async fn found(
     database: &mut Database,
 ) -> Result<u64, Error> {
     home::mark(&config.store)?;
+    former::note(config, files)?;
     let mark = Mark::enrolling(rand::random());
     let mut end = record(store, &Record::Anchor(mark))?;
     let row = Row::Held(mark.head_at(LogIndex(end)), 0);

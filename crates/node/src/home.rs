@@ -7,7 +7,7 @@ use crate::witness::identity;
 use lantern_store::Error;
 use std::{
     fs::{self, File},
-    io::{ErrorKind, Write as _},
+    io::{self, ErrorKind, Write as _},
     path::Path,
 };
 
@@ -24,15 +24,23 @@ pub(crate) fn mark(store: &Path) -> Result<(), Error> {
     if is_own(&path)? == Some(true) {
         return Ok(());
     }
+    replace(&path, |file| Ok(identity(&file.metadata()?).to_vec()))
+}
+
+/// Durably replaces the file at `path` with a new one, which holds what `contents` makes of it.
+pub(crate) fn replace(
+    path: &Path,
+    contents: impl FnOnce(&File) -> io::Result<Vec<u8>>,
+) -> Result<(), Error> {
     let write = || {
         let draft = path.with_extension("draft");
         let mut file = File::create(&draft)?;
-        file.write_all(&identity(&file.metadata()?))?;
+        file.write_all(&contents(&file)?)?;
         file.sync_all()?;
-        fs::rename(draft, &path)?;
-        File::open(store)?.sync_all()
+        fs::rename(draft, path)?;
+        File::open(path.parent().expect("it is in the store"))?.sync_all()
     };
-    write().map_err(|error| Error::of(&path, error))
+    write().map_err(|error| Error::of(path, error))
 }
 
 /// Whether the file at `path` holds its own identity, if there is one.

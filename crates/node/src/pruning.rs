@@ -42,7 +42,16 @@ impl Told {
 
 /// Syncs the `log` before the pruner runs. If that takes room, it copies and prunes what the `snapshot` does not need.
 pub(crate) fn sync_at_start(storage: &Arc<Storage>, snapshot: Option<&Snapshot>, log: &mut Log) {
-    match log.sync() {
+    write_at_start(storage, snapshot, || log.sync());
+}
+
+/// The same, for any `write`.
+pub(crate) fn write_at_start(
+    storage: &Arc<Storage>,
+    snapshot: Option<&Snapshot>,
+    mut write: impl FnMut() -> Result<(), Error>,
+) {
+    match write() {
         Err(Error::Full(_)) => {}
         outcome => return or_halt(outcome),
     }
@@ -55,7 +64,7 @@ pub(crate) fn sync_at_start(storage: &Arc<Storage>, snapshot: Option<&Snapshot>,
             let available = blobs + storage.log.bytes_from(0) + storage.store.free_bytes()?;
             told.prune(storage, blobs, budget, available);
         }
-        log.sync()
+        write()
     });
     if let Some(copier) = copier {
         copier.finish();

@@ -30,6 +30,7 @@
 //! # What the caller must do
 //!
 //! - [Judge the life](Safety::judge_life) at each start, and [resume](Safety::resume_life) only what this process kept.
+//! - [Tell it](Safety::await_denials) of each long pause, before the next input.
 //! - Send a claim only once the log is durable. Give each answer only with the question that it answers.
 //! - Drop every attempt and every read under way, if a claim or a position that it is shown stops it from voting.
 //! - [Check](Safety::check_lineup) a read's lineup as the read arrives.

@@ -49,6 +49,8 @@ pub enum Event {
     Skipped,
     /// A peer showed it a position beyond its own disk.
     OldDisk,
+    /// It was paused for long, or its clock jumped, so it asks its peers whether it is a snapshot.
+    Paused,
     /// It began to recover.
     Recovering,
     /// It doubts its disk, and so do peers, or too few have reported for long.

@@ -107,7 +107,7 @@ pub trait Machine: Send {
 
 /// What a validator knows and its disk does not, for the one that takes its place when the store is loaded again.
 #[derive(Clone, Debug)]
-pub struct Handover(rejoin::Handover, lives::Patience);
+pub struct Handover(rejoin::Handover, Box<lives::Patience>);
 
 /// One validator. Build it with [`Restore`], and drive it as a [`Machine`].
 #[derive(Debug)]
@@ -139,6 +139,9 @@ impl Machine for Validator {
     fn handle(&mut self, now: Time, input: Input) {
         self.replica.set_now(now.typed());
         let had_lineups = self.replica.safety().has_lineups();
+        if had_lineups {
+            self.joining.watch_for_pause(&mut self.replica);
+        }
 
         match self.seated(input) {
             Input::Request(caller, ask)
@@ -334,6 +337,7 @@ impl Validator {
                 vote,
                 refusals,
             } => {
+                replica.end_silence(peer);
                 checkpoints.on_vote(vote.voter, &header);
                 self.finisher.on_vote(replica, net, header, vote, &refusals)
             }
@@ -391,6 +395,7 @@ impl Validator {
                 checkpoints.on_blob(replica, net, follower, peer, id, Some(bytes))
             }
             Reply::Rejected(reason) => {
+                self.finisher.on_rejected(replica, peer, id);
                 self.rejoin.on_refusal(replica, net, peer, id, reason);
                 checkpoints.on_blob(replica, net, follower, peer, id, None)
             }
@@ -434,7 +439,7 @@ impl Validator {
     /// hands meanwhile. So unless it was damaged, a voter votes at once, and a doubter keeps its fence. After a break, neither does.
     pub fn resume(&mut self, Handover(handover, patience): Handover) {
         if self.replica.safety().has_lineups() {
-            self.joining.resume(&mut self.replica, patience);
+            self.joining.resume(&mut self.replica, *patience);
         }
         if self.follows_break {
             return;
@@ -475,7 +480,7 @@ impl Validator {
     pub fn handover(&self) -> Handover {
         Handover(
             rejoin::Handover::of(&self.replica, &self.rejoin),
-            self.joining.handover(&self.replica),
+            self.joining.handover(&self.replica).into(),
         )
     }
 

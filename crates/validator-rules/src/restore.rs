@@ -24,6 +24,7 @@ use lantern_protocol::{
 };
 use lantern_safety::{
     Cursors, Hasher, Load, LogIndex, MissingBatch, Record, Replay, Setup, WallTime, Word,
+    anchor::{Row, Standing},
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -87,6 +88,8 @@ pub struct Restore {
     /// Under lineups: whether its files show that they are copies, and what its operator says of it.
     pub(super) is_copy: bool,
     word: Word,
+    /// Whether a former anchor may still vouch for an earlier copy of the store.
+    has_open_row: bool,
     /// Whether it restarts on the word of `lantern trust`, with the time and the uptime at that.
     vouched_at: Option<(WallTime, Millis)>,
     /// The machine's uptime when the driver's steady clock read zero.
@@ -170,6 +173,7 @@ impl Restore {
             doubt: None,
             is_copy: false,
             word: Word::None,
+            has_open_row: false,
             vouched_at: None,
             steady_from: 0,
             follows_break: false,
@@ -265,6 +269,23 @@ impl Restore {
     /// The driver must say so at each start, until the validator [has joined durably](lantern_safety::Safety::has_joined_durably).
     pub fn note_copy(&mut self) {
         self.is_copy = true;
+    }
+
+    /// Whether this start may have a word. The driver must then delete the key's row at every other anchor that the store has named since
+    /// it last joined, or [say that it could not](Self::note_open_row). That comes before the witness or the present row is heard.
+    pub fn needs_rows_closed(&self, testimony: Testimony, trusts_disk: bool) -> bool {
+        let is_given = matches!(testimony, Testimony::Vouched(..) | Testimony::Alone(_));
+        self.has_lineups() && (is_given || trusts_disk)
+    }
+
+    /// Whether a former anchor's `row` may be deleted. It must stay if it shows that the word is false.
+    pub fn may_close(&self, row: Row) -> bool {
+        !matches!(row, Row::Held(head, _) | Row::Restored(head) if self.replay.judge(Some(head)) == Standing::Old)
+    }
+
+    /// Says that such a row is left. A word reaches too few peers to end the life that the row keeps, so only the stronger one counts.
+    pub fn note_open_row(&mut self) {
+        self.has_open_row = true;
     }
 
     /// Says that this is an archive, whose snapshot may have been moved without the rules.
@@ -438,6 +459,7 @@ impl Restore {
         let end = self.replay.position().index;
         self.word = match testimony {
             Testimony::Alone(index) if index == end => Word::Alone,
+            _ if self.has_open_row => Word::None,
             Testimony::Vouched(index, _) if index == end => Word::Disk,
             _ if trusts_disk => Word::Disk,
             _ => Word::None,

@@ -303,7 +303,7 @@ pub mod deliveries {
 
 /// Seeing who withholds votes.
 pub mod conduct {
-    /// How many transfers a collector remembers that it failed to finish. They take about 20 MB among 100 validators.
+    /// How many transfers a collector remembers that it failed to finish. They take about 12 MB.
     pub const MAX_UNFINISHED: usize = 1 << 16;
 }
 

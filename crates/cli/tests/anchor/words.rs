@@ -1,8 +1,9 @@
 //! Second receipts that a third reader got from real processes. Validator 3 lies: the test signs in its name, and it forgets.
 
 use crate::{
-    anchored,
+    anchored, anchored_at,
     cluster::{ALL, Cluster, eventually},
+    postgres::Postgres,
 };
 use lantern_protocol::ValidatorId;
 use std::fs;
@@ -61,7 +62,6 @@ impl Cluster {
 /// Bug Z4300. Validator 1 is dark, so validator 0 drops its anchor on a true word. Then its machine is put back from a snapshot,
 /// with the settings of that time. The database has not gone back.
 #[tokio::test]
-#[should_panic(expected = "a second receipt")]
 async fn an_old_disk_does_not_outlive_a_change_of_anchor_on_a_true_word() {
     let (mut cluster, postgres) = anchored().await;
     cluster.kill(&[1]);
@@ -73,6 +73,8 @@ async fn an_old_disk_does_not_outlive_a_change_of_anchor_on_a_true_word() {
     cluster.succeeds(0, "trust", "count its own disk");
     cluster.restart(&[0, LIAR]).await;
     cluster.pays_first([0, 2]).await;
+    let kept = fs::read(cluster.path(0, "snapshot/anchors")).unwrap();
+    assert!(!String::from_utf8_lossy(&kept).contains("postgres"));
 
     cluster.reboot(&[0, 2]);
     cluster.restore(0, "snapshot");
@@ -80,6 +82,74 @@ async fn an_old_disk_does_not_outlive_a_change_of_anchor_on_a_true_word() {
     cluster.liar_forgets();
     [0, 1].into_iter().for_each(|id| cluster.start(id, ""));
     cluster.pays_no_rival([0, 1]).await;
+}
+
+/// Bugs U3 and Z400. The disk goes back, and so does the database, at its address and with no promotion.
+async fn goes_back_with_its_database(back_up: fn(&mut Postgres), restore: &[&str]) {
+    let (mut cluster, mut postgres) = anchored().await;
+    cluster.kill(&ALL);
+    for id in [0, LIAR] {
+        cluster.snapshot(id, "snapshot");
+    }
+    back_up(&mut postgres);
+    cluster.restart(&[0, 2, LIAR]).await;
+    cluster.pays_first([0, 2]).await;
+
+    cluster.reboot(&[0, 2]);
+    cluster.restore(0, "snapshot");
+    postgres.kill();
+    // The server gives a file's time in whole seconds.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    restore.iter().for_each(|line| postgres.run(line));
+    postgres.start("");
+    cluster.liar_forgets();
+    [0, 1].into_iter().for_each(|id| cluster.start(id, ""));
+    cluster.pays_no_rival([0, 1]).await;
+}
+
+#[tokio::test]
+async fn a_copy_of_the_databases_files_vouches_for_no_old_disk() {
+    let back_up = |postgres: &mut Postgres| {
+        postgres.kill();
+        postgres.run("cp -Rp data backup");
+        postgres.start("");
+    };
+    goes_back_with_its_database(back_up, &["rm -r data", "cp -Rp backup data"]).await;
+}
+
+/// Some tools put back only the files that differ.
+#[tokio::test]
+async fn nor_does_a_base_backup_that_is_restored_in_place() {
+    let back_up = |postgres: &mut Postgres| {
+        let url = postgres.url();
+        postgres.run(&format!(
+            "pg_basebackup -d {url} -D backup -c fast --no-sync"
+        ));
+        postgres.run("rm backup/PG_VERSION");
+    };
+    let restore = [
+        "find data -mindepth 1 ! -path data/PG_VERSION -delete",
+        "cp -RpT backup data",
+    ];
+    goes_back_with_its_database(back_up, &restore).await;
+}
+
+#[tokio::test]
+async fn a_restart_of_the_database_counts_as_a_restore_until_the_role_may_see_files() {
+    let mut postgres = Postgres::new();
+    postgres.sql("CREATE ROLE plain LOGIN; GRANT ALL ON SCHEMA public TO plain");
+    let mut cluster = anchored_at(&postgres.url().replace("lantern@", "plain@")).await;
+    cluster.logs(0, "GRANT EXECUTE").await;
+    cluster.kill(&ALL);
+    cluster.succeeds(0, "anchor status", "Its row covers");
+    postgres.start("");
+    cluster.succeeds(0, "anchor status", "was restored");
+
+    postgres.sql("GRANT EXECUTE ON FUNCTION pg_stat_file(text, boolean) TO plain");
+    cluster.restart(&ALL).await;
+    cluster.kill(&ALL);
+    postgres.start("");
+    cluster.succeeds(0, "anchor status", "Its row covers");
 }
 
 /// Bug Z4302. Validator 0 never reboots, and is given no word. Its two snapshots are two starts apart.

@@ -19,6 +19,7 @@ pub struct Liar {
     /// The blobs that it has been asked for.
     pub asked: Vec<Digest>,
     pub blobs: Blobs,
+    pub answers_polls: bool,
 }
 
 /// How it answers when it is asked for a blob.
@@ -61,6 +62,9 @@ pub fn play(cluster: &Cluster) -> Arc<Mutex<Liar>> {
                         Blobs::Busy => Reply::Rejected(RequestError::Busy),
                         Blobs::Never => continue,
                     }
+                }
+                Request::Follow { .. } if liar.lock().unwrap().answers_polls => {
+                    Reply::Rejected(RequestError::Busy)
                 }
                 _ => continue,
             };

@@ -34,6 +34,7 @@ fn shun(cluster: &Cluster, id: ValidatorId, seats: &[ValidatorId]) {
 async fn status_names_a_withholder_and_a_reload_shuns_it() {
     let mut cluster = Cluster::new().await;
     cluster.kill(&[LIAR]);
+    crate::liar::play(&cluster).lock().unwrap().answers_polls = true;
 
     // Each try takes another sender, since on a busy machine the rival may reach the voters first.
     let mut senders = 1..;

@@ -73,3 +73,24 @@ fn liars_of_two_committees_cannot_hide_a_payment_together() {
         assert_none_missed(&world, &[1, 2]);
     }
 }
+
+/// A newcomer on its predecessor's store would read on from the place to which that liar had brought the cursor.
+#[test]
+fn a_place_in_a_retired_keys_feed_skips_nothing_in_its_successors() {
+    let mut world = World::new(4, 20);
+    trade(&mut world, 3);
+    world.cast(0..1, Role::Censor);
+    (1..4).for_each(|it| world.validators[it].pages_lost_from = 0);
+    world.run(5_000);
+    subscribe(&mut world, 1, 1, Some("oldest"));
+    world.run(30_000);
+    world.input(1, Input::Unsubscribe(1));
+
+    replace_key(&mut world, 0, Role::Honest);
+    world.validators[0].inherit(0);
+    world.run(1_000);
+    let left = cursor(&world, 1);
+    subscribe(&mut world, 0, 2, Some(&left));
+    world.run(60_000);
+    assert_none_missed(&world, &[2]);
+}

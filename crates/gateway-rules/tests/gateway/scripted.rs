@@ -384,6 +384,12 @@ impl Scripted {
         (self.key, self.former) = (key, Vec::new());
     }
 
+    /// Its disk was its predecessor's, so its feed has outlived that `incarnation`.
+    pub fn inherit(&mut self, incarnation: Millis) {
+        let index = self.end().index;
+        self.former.push(Position { incarnation, index });
+    }
+
     /// Begins a new incarnation, on the same disk.
     pub fn reboot(&mut self) {
         self.former.push(self.end());

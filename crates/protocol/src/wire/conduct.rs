@@ -19,9 +19,9 @@ pub struct Conduct {
 /// What it has seen of one peer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct PeerConduct {
-    /// How many transfers the peer gave no vote to finish, though its vote was then found in their certificates.
+    /// How many transfers the peer signed for someone else, while it answered our polls and none of our batches.
     pub withheld: u64,
-    /// How many of those were found since the last checkpoint.
+    /// How many of those were found since the last checkpoint, and since it last answered a batch.
     pub lately_withheld: u64,
     /// How many receipts were fetched from it.
     pub receipts_fetched: u64,

@@ -9,6 +9,9 @@
 //! A whole store needs no report. It only hears from `n - f - 1` peers that they know of no higher claim, and so does an anchored
 //! process after a break in its hold on the row. That keeps a process that has been replaced from giving void votes.
 //!
+//! With no anchor, a long *pause* is a break, since a resumed snapshot of memory looks like one. Until peers have answered, the process
+//! signs nothing, and reports as one that doubts. Any of them that has followed its log further then exposes it.
+//!
 //! # Why b and c are safe
 //!
 //! They count peers that may have forgotten, so they take two rounds. First the claims of all who will be counted are lodged
@@ -36,6 +39,8 @@ pub(super) struct Admission {
     denials: BTreeMap<ValidatorId, Option<Life>>,
     /// Whether there has been a break, and too few of those since.
     is_after_break: bool,
+    /// If that was a pause: the end of the durable log by then.
+    paused_at: Option<Position>,
 }
 
 impl Admission {
@@ -199,6 +204,7 @@ impl Safety {
         // What a voter held must not leave if this has ended its life. Any other process must go on, to outbid that claim.
         if self.has_denials() && !(was_admitted && self.is_superseded()) {
             self.lives.admission.is_after_break = false;
+            self.lives.admission.paused_at = None;
         }
 
         let is_current = survey.is_lodged && lodging.round > 0 && *lodging == self.lodging();
@@ -222,10 +228,17 @@ impl Safety {
             || denials.len() + 1 == network.size()
     }
 
-    /// Its hold on the anchor has had a break. Nothing leaves until it [has denials](Self::has_denials) again.
+    /// Its hold on the anchor has had a break, or it has none and was paused. No vote leaves until it [has denials](Self::has_denials) again.
     pub fn await_denials(&mut self) {
+        let end = (!self.wal.is_anchored()).then(|| self.synced_position());
         let admission = &mut self.lives.admission;
         (admission.is_after_break, admission.denials) = (true, BTreeMap::new());
+        admission.paused_at = admission.paused_at.or(end);
+    }
+
+    /// Where its log ended at a pause, if it may be a snapshot from then.
+    pub(crate) fn paused_at(&self) -> Option<Position> {
+        self.lives.admission.paused_at
     }
 
     pub(crate) fn awaits_denials(&self) -> bool {

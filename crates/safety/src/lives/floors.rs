@@ -67,6 +67,9 @@ impl Safety {
         if !self.has_lineups() {
             return lineup.is_zero().then_some(()).ok_or(RequestError::NotReady);
         }
+        if self.paused_at().is_some() {
+            return Err(RequestError::NotReady);
+        }
         let named = lineup.life(self.me);
         let names_us =
             self.life() == Some(named) || (named == Life::ZERO && self.is_leaving_life_0());

@@ -28,18 +28,17 @@ impl Safety {
 
     /// Whether [`Self::sign_end`] can have signed `position` on this log: before this start, or since joining.
     pub(crate) fn may_have_signed(&self, position: Position) -> bool {
-        let is_since = |joined_at| {
-            self.position_at(joined_at) < position && position <= self.synced_position()
-        };
+        let end = self.paused_at().unwrap_or(self.synced_position());
+        let is_since = |joined_at| self.position_at(joined_at) < position && position <= end;
         position <= self.recovery.signed_until || self.joined_at().is_some_and(is_since)
     }
 
     /// Signs the end of the durable log, for peers to keep and show to [`Self::check_for_old_disk`].
     ///
-    /// It signs nothing until its joining is durable. Before that its disk may be old, and a position signed on that
+    /// It signs nothing until its joining is durable, or just after a pause. Until then its disk may be old, and a position signed on that
     /// disk could replace, at its peers, the one that shows it.
     pub fn sign_end(&self) -> Option<Signed<Position>> {
-        let may_sign = self.has_joined_durably();
+        let may_sign = self.has_joined_durably() && self.paused_at().is_none();
         may_sign.then(|| self.sign(self.synced_position()))
     }
 }

@@ -11,7 +11,7 @@ use lantern_protocol::{
     wire::{self, Tenure},
 };
 use lantern_validator_rules::{
-    Anchoring, Continuity, Input, LogIndex, Record, RowVersions, Step, Testimony,
+    Anchoring, Continuity, Input, LogIndex, Record, Restore, RowVersions, Step, Testimony,
     anchor::{Displaced, Holder, Mark, Round, Row, Standing, Swap},
     end_of_log, farewell, is_leaving_held, last_leaving, records_of_leaving, standing_at_enrolment,
 };
@@ -118,6 +118,8 @@ impl Cluster {
 
         self.set_up_anchor(validator);
         self.server(validator).row = row;
+        let named = self.named_anchor(validator);
+        self.host_mut(validator).disk.anchors.extend(named);
         if was_running {
             self.start(validator);
         }
@@ -292,6 +294,31 @@ impl Cluster {
 
 /// The process's side.
 impl Cluster {
+    /// The server that its settings name, and by which address.
+    pub(super) fn named_anchor(&self, validator: Party) -> Option<(Party, u32)> {
+        let named = (self.anchor_of(validator), self.host(validator).database);
+        self.is_anchored(validator).then_some(named)
+    }
+
+    /// Does as `former.rs` in the node does, in no time.
+    pub(super) fn close_former_rows(&mut self, validator: Party, restore: &mut Restore) {
+        let named = self.named_anchor(validator);
+        let host = self.host_mut(validator);
+        host.disk.anchors.extend(named);
+        if !restore.needs_rows_closed(host.testimony, host.trusts_disk) {
+            return;
+        }
+        let kept = host.disk.anchors.clone();
+        for (id, _) in kept.into_iter().filter(|&it| Some(it) != named) {
+            let server = self.server(id);
+            if server.is_down || !restore.may_close(server.row) {
+                restore.note_open_row();
+            } else {
+                server.write(Row::Empty);
+            }
+        }
+    }
+
     pub(super) fn begin_anchoring(&mut self, validator: Party, loaded: Loaded) {
         let host = self.host_mut(validator);
         let is_reload = !matches!(loaded.load, Load::Start);

@@ -108,7 +108,6 @@ fn a_strangers_small_batches_stop_no_checkpoints() {
 
 /// Bug Z4352. The liar hands a collector transfers whose funds only that collector has yet heard of.
 #[test]
-#[should_panic(expected = "seat 2 is framed")]
 fn a_liar_has_no_honest_seat_counted_as_a_withholder() {
     let mut scene = Scene::new(4);
     let (founding, liar) = (scene.cluster.founding.clone(), scene.liars[0]);
@@ -140,7 +139,40 @@ fn a_liar_has_no_honest_seat_counted_as_a_withholder() {
     );
 }
 
-/// What that costs, if operators believe it. Every quorum needs the shunned seat, whose feed nobody can follow.
+/// Bug Z4352. Seat 2 signs some transfers, and is then `away`. Seat 3 holds rivals, so every try fails for want of seat 2.
+fn frame_a_seat_that_is_away(leave: fn(&mut Cluster), away: Millis) {
+    let mut scene = Scene::with_liars(4, 0);
+    scene.cluster.conditions.latency = 1;
+    let founding = scene.cluster.founding.clone();
+    let [ours, rivals] = [1, 2].map(|amount| {
+        let transfers = Vec::from_iter((3..67).map(|at| founding.transfer(at, 0, at, amount)));
+        scene.cluster.batch(&transfers)
+    });
+    let cluster = &mut scene.cluster;
+    cluster.vote(3, &rivals).unwrap();
+    let certificate = cluster.collect(&ours, &[0, 1, 2], &[]);
+    leave(cluster);
+    cluster.run(away);
+    assert!(cluster.count(0, Event::Finished) + cluster.count(1, Event::Finished) > 0);
+
+    let stock = Entry::Batch(ours.batch, certificate);
+    cluster.deliver(0, stock).unwrap();
+    cluster.run(4_000);
+    cluster.pause(2, 0);
+    cluster.start(2);
+    cluster.run(30_000);
+    assert_eq!(scene.withheld(), [[0; 4]; 4]);
+}
+
+#[test]
+fn nor_one_that_was_down_or_paused() {
+    for away in [2_000, 30_000] {
+        frame_a_seat_that_is_away(|cluster| cluster.crash(2), away);
+        frame_a_seat_that_is_away(|cluster| cluster.pause(2, 1_000_000), away);
+    }
+}
+
+/// What it costs to shun the wrong seat. Every quorum needs the shunned seat, whose feed nobody can follow.
 #[test]
 fn reads_wait_while_an_honest_seat_is_shunned_beside_a_dark_liar() {
     let mut scene = Scene::new(4);

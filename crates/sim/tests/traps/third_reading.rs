@@ -44,7 +44,6 @@ fn on_a_copy(cluster: &mut Cluster, disk: MemoryDisk) -> Party {
 /// Bug Z4300. Validator 1 is dark, so validator 0 drops its anchor on a true word. Then its machine is put back from a snapshot,
 /// with the settings of that time. The database has not gone back.
 #[test]
-#[should_panic(expected = "money was spent twice")]
 fn an_old_disk_does_not_outlive_a_change_of_anchor_on_a_true_word() {
     let mut cluster = anchored_cluster();
     cluster.run(10_000);
@@ -66,6 +65,46 @@ fn an_old_disk_does_not_outlive_a_change_of_anchor_on_a_true_word() {
     cluster.run(30_000);
     let is_paid = certify(&mut cluster, [(0, 0), (1, 1)], RIVAL);
     assert!(!is_paid, "money was spent twice");
+}
+
+/// Bug Z4300. The same, but the database is down as the anchor is dropped, so its row stays.
+#[test]
+fn a_word_waits_until_the_row_of_the_last_life_is_deleted() {
+    let mut cluster = anchored_cluster();
+    cluster.run(10_000);
+    cluster.isolate(1);
+    cluster.crash(0);
+    cluster.forget_anchor(0);
+    cluster.set_anchor_down(0, true);
+    cluster.vouch_for_disk(0);
+    assert!(!cluster.run_until(60_000, |it| it.is_voting(0)));
+
+    cluster.set_anchor_down(0, false);
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+    assert_eq!(cluster.anchor_row(0), Row::Empty);
+
+    // Once it has joined, no later word needs that database.
+    cluster.run(100);
+    cluster.set_anchor_down(0, true);
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+}
+
+/// The row that would be deleted is the only sign that the word is false.
+#[test]
+fn a_former_row_that_shows_the_disk_to_be_old_voids_the_word() {
+    let mut cluster = anchored_cluster();
+    cluster.run(10_000);
+    scatter(&mut cluster);
+    let backup = cluster.disk(0).clone();
+    assert!(certify(&mut cluster, [(0, 0), (1, 1)], SHOP));
+    cluster.roll_back_in_silence(0, backup);
+    cluster.forget_anchor(0);
+    cluster.stop_and_vouch(0);
+    cluster.start(0);
+    assert!(!pays_the_rival(&mut cluster, 0), "money was spent twice");
+    assert_ne!(cluster.anchor_row(0), Row::Empty);
 }
 
 /// Bug Z4300. The first machine is suspended until long after its copy votes, so the word is true. Validator 1 is dark at the move,

@@ -55,9 +55,9 @@ struct VoteRound {
 }
 
 impl VoteRound {
-    /// Tells the replica who covers the first transfer that each of `shortfalls` leaves out.
+    /// Tells the replica of the first transfer that each of `shortfalls` leaves out, and who has answered.
     fn note_shortfalls(&self, replica: &mut Replica, shortfalls: &[Shortfall]) {
-        let Some(batch) = &self.batch else {
+        let Some(batch) = self.batch.as_ref().filter(|_| !shortfalls.is_empty()) else {
             return;
         };
         let runs: Vec<_> = batch.runs().collect();
@@ -65,23 +65,8 @@ impl VoteRound {
             let leaf = (runs.get(usize::from(short.run))?.clone()).nth(short.accepted.into())?;
             Some(batch.transfers()[leaf])
         };
-
-        for before in self.sent.iter().flatten() {
-            let at = shortfalls.binary_search_by_key(&before.run, |short| short.run);
-            if !at.is_ok_and(|at| shortfalls[at] == *before)
-                && let Some(transfer) = first_left_out(before)
-            {
-                replica.note_finished(transfer.slot());
-            }
-        }
-        for short in shortfalls {
-            let covers = |peer| {
-                (self.votes.get(&peer)).is_some_and(|vote| vote.covers(short.run, short.accepted))
-            };
-            if let Some(transfer) = first_left_out(short) {
-                replica.note_unfinished(transfer, covers);
-            }
-        }
+        let left_out = shortfalls.iter().filter_map(first_left_out);
+        replica.note_unfinished(left_out, |peer| self.votes.contains_key(&peer));
     }
 }
 
@@ -96,6 +81,8 @@ pub(super) struct Collector {
     found: Vec<Finding>,
     /// What those have cost. Each takes a whole period of it.
     proofs: RateLimit<PROOFS_PER_PERIOD>,
+    /// A transfer that it has issued, for asking silent peers again, and the id that it asks by.
+    question: Option<(SignedTransfer, u64)>,
 }
 
 impl Collector {
@@ -208,6 +195,8 @@ impl Collector {
             &std::mem::take(&mut self.found),
         );
 
+        self.ask_the_silent(replica, net);
+
         let faults = replica.network().faults();
         for (header, round) in &mut self.rounds {
             if !round.is_timed && now >= round.issued_at + one_way {
@@ -227,6 +216,23 @@ impl Collector {
         }
     }
 
+    /// The batch is long out of date. So an honest peer turns it down at once, whatever its stage, its ledger or its disk.
+    fn ask_the_silent(&self, replica: &mut Replica, net: &mut Net) {
+        for peer in replica.take_silent(|peer| net.heard_at(peer)) {
+            let (transfer, id) = self.question.expect("a silence follows a try");
+            let batch = SignedBatch::under(replica.lineup().clone(), 0, vec![transfer]);
+            let batch = batch.expect("one transfer is a batch");
+            net.ask_at_once(replica, peer, id, Request::Vote(batch));
+        }
+    }
+
+    /// `peer` has turned down the request with that `id`.
+    pub fn on_rejected(&self, replica: &mut Replica, peer: ValidatorId, id: u64) {
+        if self.question.is_some_and(|(_, asked)| asked == id) {
+            replica.end_silence(peer);
+        }
+    }
+
     fn issue(&mut self, replica: &mut Replica, net: &mut Net, signed: SignedBatch) {
         let Ok((vote, _)) = replica.vote(&signed, Source::Validator(replica.me())) else {
             return;
@@ -240,6 +246,7 @@ impl Collector {
             ..VoteRound::default()
         };
         self.rounds.insert(signed.batch.header(), round);
+        (self.question).get_or_insert_with(|| (signed.get(0), net.new_id()));
         net.tell(replica, Audience::All, Request::Vote(signed));
     }
 

@@ -300,6 +300,10 @@ impl Finisher {
         self.collector.on_handed_over(replica, net, holder, signed);
     }
 
+    pub fn on_rejected(&self, replica: &mut Replica, peer: ValidatorId, id: u64) {
+        self.collector.on_rejected(replica, peer, id);
+    }
+
     pub fn on_vote(
         &mut self,
         replica: &mut Replica,

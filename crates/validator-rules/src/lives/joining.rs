@@ -6,7 +6,7 @@
 mod peer;
 
 use super::Waits;
-use crate::{event::Event, follow::Follower, net::Net, replica::Replica};
+use crate::{event::Event, follow::Follower, net::Net, replica::Replica, tuning::net::SILENCE};
 use lantern_protocol::{
     Life, Position, Signed, ValidatorId,
     wire::{LifeReport, LifeStage, Survey},
@@ -28,6 +28,10 @@ pub(crate) struct Patience {
     /// How many we have waited for. Each wait is twice the last, so two that both fail do not outbid each other for ever.
     rivals: u32,
     kept: Option<KeptLife>,
+    /// Its steady clock and its time of day, at its last input.
+    awake_at: Option<[u64; 2]>,
+    /// Whether the store was loaded again before peers had answered after a break.
+    is_after_break: bool,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +58,7 @@ impl Joining {
         let kept = Some(replica.safety().kept_life());
         Patience {
             kept,
+            is_after_break: replica.safety().is_calling_roll(),
             ..self.patience
         }
     }
@@ -66,7 +71,21 @@ impl Joining {
             .for_each(|kept| replica.resume_life(kept));
     }
 
-    /// There has been a break in the hold on the anchor. No answer to an earlier question counts.
+    /// This comes before every input. A snapshot of memory that is resumed looks like a long pause, or a clock that jumps ahead.
+    /// With no anchor, only peers can tell which it was.
+    pub fn watch_for_pause(&mut self, replica: &mut Replica) {
+        let now = [replica.now().steady.0, replica.own_clock().0];
+        let before = self.patience.awake_at.replace(now).unwrap_or(now);
+        let gap = (now[0].saturating_sub(before[0])).max(now[1].saturating_sub(before[1]));
+        let is_long = Duration(gap) > Waits::of(replica).grace.max(SILENCE);
+        let goes_on = std::mem::take(&mut self.patience.is_after_break);
+        if (is_long || goes_on) && !replica.safety().wal().is_anchored() {
+            replica.count(Event::Paused);
+            self.on_break(replica);
+        }
+    }
+
+    /// There has been a break. No answer to an earlier question counts.
     pub fn on_break(&mut self, replica: &mut Replica) {
         replica.await_denials();
         self.peers.values_mut().for_each(Peer::survey_afresh);

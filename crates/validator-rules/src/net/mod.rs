@@ -133,6 +133,10 @@ impl Net {
         self.unanswered[usize::from(peer)].on_answer(id, now);
     }
 
+    pub fn heard_at(&self, peer: ValidatorId) -> Instant {
+        self.heard_at[usize::from(peer)]
+    }
+
     pub fn set_unread(&mut self, answers: Vec<(ValidatorId, u64)>) {
         self.unread = answers;
     }

@@ -1,38 +1,41 @@
 //! Who keeps transfers from being finished.
 //!
 //! Attackers need certificates that the validators cannot make for themselves. But if all of a certificate's signers voted again for a
-//! collector, it would have a quorum. So a collector remembers who did not cover each transfer that it failed to finish. If a
-//! certificate for that transfer comes later, it counts each of them that signed it.
+//! collector, it would have a quorum. So a collector remembers each transfer that it failed to finish, and looks at who signed the
+//! certificate that comes later.
 //!
-//! That is no proof. An honest peer is counted too if it was away or behind, just when so many others were that the try failed. A liar
-//! can bring that about: see `journal/bugs/Z4352-a-liar-frames-an-honest-seat.md`.
+//! Liars can make an honest signer refuse a try, by keeping a credit or a receipt from it, and can wait until it is down. They cannot make
+//! it answer our polls and none of our batches. So only such a *silence* counts, once it has outlasted a round trip, and one answer ends it.
+//! A liar that answers as a lagging peer would is not counted, and no rule could: see `journal/bugs/Z4352-a-liar-frames-an-honest-seat.md`.
 
 use super::Replica;
-use crate::{Source, tuning::conduct::MAX_UNFINISHED};
+use crate::{
+    Source,
+    tuning::{conduct::MAX_UNFINISHED, net::SILENCE},
+};
 use lantern_core::BoundedMap;
 use lantern_protocol::{
     Entry, Slot, Transfer, ValidatorId, Vote,
     wire::{Conduct, PeerConduct},
 };
 use lantern_safety::{Duration, Hasher, IndexedEntry, Instant, Settled};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
+/// A peer that has given no answer to any of our batches, since a try failed without it.
 #[derive(Debug)]
-struct Unfinished {
-    transfer: Transfer,
-    /// Who did not cover it in the last try. Once it has settled, only those of them that signed.
-    suspects: Vec<ValidatorId>,
+struct Silence {
+    /// How often it has been asked again, while it went on answering our polls.
+    asked: u64,
+    ask_at: Instant,
+    /// How many unfinished transfers it has signed, and is not yet counted for.
+    signed: u64,
 }
 
 #[derive(Debug)]
 pub(super) struct Observations {
     peers: Vec<PeerConduct>,
-    unfinished: BoundedMap<Slot, Unfinished>,
-    /// Those that have settled, each with the time by which an honest peer's vote has come.
-    settled: VecDeque<(Instant, Slot)>,
-    /// Two recent places in the order of settling, the older first, and when the next is due. Honest peers have passed the older.
-    places: [u64; 2],
-    next_place_at: Instant,
+    unfinished: BoundedMap<Slot, Transfer>,
+    silences: BTreeMap<ValidatorId, Silence>,
 }
 
 impl Observations {
@@ -40,9 +43,7 @@ impl Observations {
         Self {
             peers: vec![PeerConduct::default(); validators],
             unfinished: BoundedMap::new(hasher, MAX_UNFINISHED),
-            settled: VecDeque::new(),
-            places: [0; 2],
-            next_place_at: Instant::ZERO,
+            silences: BTreeMap::new(),
         }
     }
 
@@ -53,79 +54,75 @@ impl Observations {
     pub fn on_checkpoint(&mut self) {
         (self.peers.iter_mut()).for_each(|peer| peer.lately_withheld = 0);
     }
-
-    fn count_withholders(&mut self, now: Instant) {
-        while let Some((_, slot)) = self.settled.pop_front_if(|(at, _)| *at <= now) {
-            let unfinished = self.unfinished.get_mut(&slot);
-            let suspects = unfinished.map(|it| std::mem::take(&mut it.suspects));
-            for suspect in suspects.unwrap_or_default() {
-                self.of(suspect).withheld += 1;
-                self.of(suspect).lately_withheld += 1;
-            }
-        }
-    }
 }
 
 impl Replica {
-    pub(super) fn tick_observations(&mut self) {
-        let (now, place) = (self.now.steady, *self.remembered_places().end());
-        let it = &mut self.observations;
-        if now >= it.next_place_at {
-            it.next_place_at = now + Duration(self.network.parameters().delay_ms);
-            it.places = [it.places[1], place];
+    /// A quorum has answered our batch, and too few cover `transfers`.
+    pub fn note_unfinished(
+        &mut self,
+        transfers: impl Iterator<Item = Transfer>,
+        has_answered: impl Fn(ValidatorId) -> bool,
+    ) {
+        for transfer in transfers {
+            let unfinished = &mut self.observations.unfinished;
+            *unfinished.get_or_insert_with(transfer.slot(), 1, || transfer) = transfer;
+            while unfinished.pop_oldest_if(|_| false).is_some() {}
         }
-        it.count_withholders(now);
+        for peer in self.others().filter(|&peer| !has_answered(peer)) {
+            self.observations.silences.entry(peer).or_insert(Silence {
+                asked: 0,
+                ask_at: self.now.steady + SILENCE,
+                signed: 0,
+            });
+        }
     }
 
-    /// A quorum has answered our batch, and too few cover `transfer`. This is said again as more votes come.
-    pub fn note_unfinished(&mut self, transfer: Transfer, covers: impl Fn(ValidatorId) -> bool) {
-        let slot = transfer.slot();
-        if self.has_slot_settled(slot) {
-            if let Some(unfinished) = self.observations.unfinished.get_mut(&slot) {
-                unfinished.suspects.retain(|&peer| !covers(peer));
+    /// `peer` has answered a batch of ours, in any way.
+    pub fn end_silence(&mut self, peer: ValidatorId) {
+        self.observations.silences.remove(&peer);
+        self.observations.of(peer).lately_withheld = 0;
+    }
+
+    /// The silent peers that must now be sent a batch. Those that have ignored enough are counted.
+    pub fn take_silent(&mut self, heard_at: impl Fn(ValidatorId) -> Instant) -> Vec<ValidatorId> {
+        let (now, mut due) = (self.now.steady, Vec::new());
+        // One that has just stopped is still asked once.
+        let enough = (2 * self.network.parameters().delay_ms)
+            .div_ceil(SILENCE.0)
+            .max(3);
+        let Observations {
+            peers, silences, ..
+        } = &mut self.observations;
+        for (&peer, silence) in silences {
+            if now >= heard_at(peer) + SILENCE {
+                silence.asked = 0;
+            } else if now >= silence.ask_at {
+                (silence.asked, silence.ask_at) = (silence.asked + 1, now + SILENCE);
+                due.push(peer);
             }
-            return;
+            if silence.asked >= enough {
+                let (seen, signed) = (&mut peers[usize::from(peer)], &mut silence.signed);
+                seen.withheld += *signed;
+                seen.lately_withheld += std::mem::take(signed);
+            }
         }
-
-        // An honest signer that has yet to hear of the transfer before refuses this one for the gap.
-        let before = (slot.sequence.checked_sub(1)).map(|sequence| Slot { sequence, ..slot });
-        let is_old = |before| {
-            self.place_of(before)
-                .is_some_and(|it| it <= self.observations.places[0])
-        };
-        if !slot.opens() && !before.is_none_or(is_old) {
-            return;
-        }
-
-        let suspects = self.others().filter(|&peer| !covers(peer)).collect();
-        let unfinished = &mut self.observations.unfinished;
-        let blank = || Unfinished {
-            transfer,
-            suspects: Vec::new(),
-        };
-        *unfinished.get_or_insert_with(slot, 1, blank) = Unfinished { transfer, suspects };
-        while unfinished.pop_oldest_if(|_| false).is_some() {}
+        due
     }
 
-    /// Later votes on that batch have finished it after all.
-    pub fn note_finished(&mut self, slot: Slot) {
-        if let Some(unfinished) = self.observations.unfinished.get_mut(&slot) {
-            unfinished.suspects.clear();
-        }
-    }
-
-    /// Keeps, as suspects, only the signers of whatever has just `settled`.
+    /// Notes which silent peers have signed whatever has just `settled`, if we failed to finish that.
     pub(super) fn note_signers(&mut self, settled: &Settled) {
+        if self.observations.silences.is_empty() {
+            return;
+        }
         let applied = (settled.applied.iter()).map(|&leaf| (&settled.entry, usize::from(leaf)));
         let woken = settled.woken.iter().map(|(entry, leaf)| (entry, *leaf));
-        let due = self.now.steady + Duration(self.network.parameters().delay_ms);
         let mut starts = BTreeMap::new();
 
         for (IndexedEntry { entry, id, .. }, leaf) in applied.chain(woken) {
             let transfer = &entry.transfers()[leaf];
-            let Some(unfinished) = self.observations.unfinished.get_mut(&transfer.slot()) else {
+            if self.observations.unfinished.get(&transfer.slot()) != Some(transfer) {
                 continue;
-            };
+            }
             let (certificate, run, offset) = match &**entry {
                 Entry::Receipt(run) => {
                     let receipt = run.receipt();
@@ -138,13 +135,12 @@ impl Replica {
                     (certificate, run as u16, leaf - starts[run])
                 }
             };
-            let has_signed = |&peer: &ValidatorId| {
-                let at = (certificate.votes).binary_search_by_key(&peer, |vote: &Vote| vote.voter);
-                at.is_ok_and(|at| certificate.votes[at].covers(run, offset as u16))
-            };
-            let is_same = unfinished.transfer == *transfer;
-            (unfinished.suspects).retain(|peer| is_same && has_signed(peer));
-            self.observations.settled.push_back((due, transfer.slot()));
+            for (peer, silence) in &mut self.observations.silences {
+                let at = (certificate.votes).binary_search_by_key(peer, |vote: &Vote| vote.voter);
+                let has_signed =
+                    at.is_ok_and(|at| certificate.votes[at].covers(run, offset as u16));
+                silence.signed += u64::from(has_signed);
+            }
         }
     }
 

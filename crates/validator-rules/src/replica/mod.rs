@@ -318,7 +318,6 @@ impl Replica {
     pub fn forget_old(&mut self) {
         self.overdue.end_first_tries();
         self.sweep_leftovers();
-        self.tick_observations();
         self.feed.forget_unlisted();
         self.indexes.caches.history.forget_old(self.now.steady);
         for slot in self.batches.forget(self.now.steady) {

@@ -1,0 +1,101 @@
+//! Bug V1a. With no anchor, a snapshot of memory is resumed. It looks like a pause, so only peers can tell.
+
+use super::{amnesia::cannot_spend_again, *};
+use lantern_protocol::wire::{Reply, Request};
+
+/// Validator 0 is put back to before its vote for the shop, and is cut off. Validator 2 holds the rival, and has followed
+/// validator 0 further. Returns the receipt.
+fn resumed(jump: fn(&mut Cluster)) -> (Cluster, Receipt) {
+    let mut cluster = honest_cluster();
+    cluster.run(1_000);
+    let image = cluster.image(0);
+    scatter(&mut cluster);
+    let payment = cluster.founding.transfer(ALICE, 0, SHOP, 100);
+    let paid = pocket(&mut cluster, &[payment], &[0, 1]);
+    let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 100)]);
+    for voter in [2, LIAR] {
+        cluster.vote(voter, &rival).unwrap();
+    }
+    cluster.heal();
+    cluster.pay(cluster.founding.transfer(BOB, 0, BOB, 1), ALL);
+    cluster.run(3_000);
+    jump(&mut cluster);
+
+    cluster.isolate(0);
+    cluster.resume_image(0, image);
+    assert!(cluster.is_voting(0));
+    (cluster, paid)
+}
+
+fn gives_no_second_vote((mut cluster, paid): (Cluster, Receipt)) {
+    cannot_spend_again(&mut cluster, &paid);
+    cluster.mend(0, LIAR);
+    cluster.cut(LIAR, 2);
+    cluster.mend(0, 2);
+    cluster.run(10_000);
+    cannot_spend_again(&mut cluster, &paid);
+    assert_eq!(cluster.count(0, Event::OldDisk), 1);
+
+    cluster.heal();
+    joins(&mut cluster, 0);
+    cannot_spend_again(&mut cluster, &paid);
+    cluster.pay(cluster.founding.transfer(BOB, 1, BOB, 1), HONEST);
+}
+
+#[test]
+fn an_old_snapshot_of_memory_asks_its_peers_before_it_votes() {
+    gives_no_second_vote(resumed(|cluster| cluster.run(60_000)));
+}
+
+/// A virtual machine's steady clock stands still in its snapshot.
+#[test]
+fn so_does_one_whose_time_of_day_alone_has_jumped() {
+    gives_no_second_vote(resumed(|cluster| cluster.skew(0, 3_600_000)));
+}
+
+/// It takes in so many receipts that its log passes the position that would expose it.
+#[test]
+fn what_it_logs_meanwhile_hides_nothing() {
+    let (mut cluster, paid) = resumed(|cluster| cluster.run(60_000));
+    for sequence in 1..100 {
+        let payment = cluster.founding.transfer(BOB, sequence, BOB, 1);
+        let receipt = pocket(&mut cluster, &[payment], &[1, 2]);
+        cluster.tell(cluster.client(), 0..3, Request::Deliver(receipt.into()));
+        cluster.run(20);
+    }
+    cluster.run(2_000);
+    assert!(cluster.disk(0).end() > 99);
+    let (from, checkpoint) = Default::default();
+    let page = cluster.ask(0, Request::Follow { from, checkpoint });
+    assert!(matches!(page, Some(Reply::Page(page)) if page.end.is_none()));
+
+    cluster.heal();
+    cluster.run(5_000);
+    assert_eq!(cluster.count(0, Event::OldDisk), 1);
+    cannot_spend_again(&mut cluster, &paid);
+}
+
+/// The other voter loses its disk, and asks for the snapshot's report, which lacks the lock. The snapshot hears from nobody else.
+#[test]
+fn nor_does_it_count_as_a_voter_for_a_lost_disk() {
+    let (mut cluster, _) = resumed(|cluster| cluster.run(60_000));
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.mend(0, 1);
+    assert!(!cluster.run_until(60_000, |it| it.is_voting(1)));
+}
+
+/// A true pause costs a round trip, even if all were paused together and one stays dark.
+#[test]
+fn a_true_pause_keeps_its_life_beside_a_dark_validator() {
+    let mut cluster = cluster();
+    cluster.run(1_000);
+    HONEST.iter().for_each(|&id| cluster.pause(id, 60_000));
+    cluster.run(60_000);
+    cluster.run(100);
+    cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), HONEST);
+    for &id in HONEST {
+        assert_eq!(cluster.count(id, Event::Paused), 1);
+        assert_eq!(cluster.count(id, Event::Joined), 1);
+    }
+}
