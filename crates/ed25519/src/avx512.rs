@@ -99,8 +99,8 @@ impl Lanes for Zmm {
     }
 
     #[inline(always)]
-    fn shuffle(self, from: [u64; 4]) -> Self {
-        let from = Self::from_words(unrolled!(n in 0 1 2 3 4 5 6 7 => from[n % 4]));
+    fn swap_lanes(self, apart: u64) -> Self {
+        let from = Self::from_words(unrolled!(n in 0 1 2 3 4 5 6 7 => n as u64 ^ apart));
         Self(unsafe { _mm512_permutexvar_epi64(from.0, self.0) })
     }
 

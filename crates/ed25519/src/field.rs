@@ -49,10 +49,10 @@ impl<L: Lanes, const BITS: u32> Element<L, BITS> {
         Self::constant([1, 0, 0, 0, 0])
     }
 
-    /// Lane `n` gets the element of lane `from[n % 4]`.
+    /// Lane `n` gets the element of lane `n ^ apart`.
     #[inline(always)]
-    pub fn shuffle(self, from: [u64; 4]) -> Self {
-        Self::from_limbs(limbs!(n => self.0[n].shuffle(from)))
+    pub fn swap_lanes(self, apart: u64) -> Self {
+        Self::from_limbs(limbs!(n => self.0[n].swap_lanes(apart)))
     }
 
     /// Takes `other` in the lanes of `mask`.
@@ -87,17 +87,8 @@ impl<L: Lanes, const BITS: u32> Element<L, BITS> {
 
     #[inline(always)]
     pub fn twice(self) -> Element<L, 62> {
-        self.plus_uncarried(self)
-    }
-
-    /// `SUM` must exceed both bounds.
-    #[inline(always)]
-    pub fn plus_uncarried<const OTHER: u32, const SUM: u32>(
-        self,
-        other: Element<L, OTHER>,
-    ) -> Element<L, SUM> {
-        const { assert!(BITS < SUM && OTHER < SUM) };
-        Element::from_limbs(limbs!(n => self.0[n].add(other.0[n])))
+        const { assert!(BITS <= 61) };
+        Element::from_limbs(limbs!(n => self.0[n].add(self.0[n])))
     }
 }
 

@@ -18,8 +18,8 @@ pub trait Lanes: Copy {
     fn from_words(words: [u64; LANES]) -> Self;
     /// Word `i` of vector `j` becomes word `j` of vector `i`.
     fn transpose(vectors: &[Self; LANES]) -> [Self; LANES];
-    /// Lane `n` gets the word of lane `from[n % 4]`.
-    fn shuffle(self, from: [u64; 4]) -> Self;
+    /// Lane `n` gets the word of lane `n ^ apart`.
+    fn swap_lanes(self, apart: u64) -> Self;
     /// A hint that it will soon be read.
     fn prefetch(&self);
 

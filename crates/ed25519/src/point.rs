@@ -78,14 +78,14 @@ impl<L: Lanes> Point<L> {
         }
     }
 
-    /// That lane's point, in every lane.
+    /// Lane `n` gets the point of lane `n ^ apart`.
     #[inline(always)]
-    pub fn broadcast(&self, lane: u64) -> Self {
+    pub fn swap_lanes(self, apart: u64) -> Self {
         Self {
-            x: self.x.shuffle([lane; 4]),
-            y: self.y.shuffle([lane; 4]),
-            z: self.z.shuffle([lane; 4]),
-            t: self.t.shuffle([lane; 4]),
+            x: self.x.swap_lanes(apart),
+            y: self.y.swap_lanes(apart),
+            z: self.z.swap_lanes(apart),
+            t: self.t.swap_lanes(apart),
         }
     }
 
@@ -125,38 +125,25 @@ impl<L: Lanes> Point<L> {
         )
     }
 
-    /// `self` times `2^count`, where every lane has the same point and `count` is not zero.
-    ///
-    /// Each doubling needs the last, so the lanes share its four squares, and then its four products.
-    pub fn doubled(&self, count: u32) -> Self {
-        /// Each of four lanes takes its own one of these.
-        #[inline(always)]
-        fn lanes<L: Lanes>([a, b, c, d]: [Loose<L>; 4]) -> Loose<L> {
-            a.or_where(0x22, b).or_where(0x44, c).or_where(0x88, d)
-        }
-
+    /// `self` times `2^count`.
+    pub fn doubled(self, count: u32) -> Self {
         L::enable(
             #[inline(always)]
             || {
-                let zero = Loose::zero();
-                let mut xyzt = lanes([self.x, self.y, self.z, zero]);
-                for _ in 0..count {
-                    // X², Y², Z² and (X + Y)².
-                    let y = lanes([zero, zero, zero, xyzt.shuffle([1; 4])]);
-                    let squares = xyzt.shuffle([0, 1, 2, 0]).plus(y).squared();
-                    let [a, b] = unrolled!(n in 0 1 => squares.shuffle([n as u64; 4]));
-
-                    // H = A + B, G = A - B, F = A - B + 2Z² and E = A + B - (X + Y)².
-                    let first = a.plus_uncarried::<_, 62>(lanes([b, zero, squares, b]));
-                    let added = first.plus_uncarried::<_, 63>(lanes([zero, zero, squares, zero]));
-                    let hgfe = added.minus(lanes([zero, b, b, squares]));
-
-                    // EF, GH, FG and EH.
-                    xyzt = hgfe.shuffle([3, 1, 2, 3]).times(hgfe.shuffle([2, 0, 1, 0]));
+                let mut point = self;
+                for left in (0..count).rev() {
+                    let Self { x, y, z, .. } = point;
+                    let (a, b) = (x.carried().squared(), y.carried().squared());
+                    let c = z.carried().squared().twice();
+                    let (g, h) = (a.minus(b), a.plus(b));
+                    let (e, f) = (h.minus(x.plus(y).squared()), c.plus(g));
+                    (point.x, point.y, point.z) = (e.times(f), g.times(h), f.times(g));
+                    // A doubling does not read T.
+                    if left == 0 {
+                        point.t = e.times(h).carried();
+                    }
                 }
-                let [x, y, z, t] = unrolled!(n in 0 1 2 3 => xyzt.shuffle([n as u64; 4]));
-                let t = t.carried();
-                Self { x, y, z, t }
+                point
             },
         )
     }

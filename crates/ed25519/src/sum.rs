@@ -40,35 +40,28 @@ impl<L: Lanes> Sum<L> {
         L::enable(
             #[inline(always)]
             || {
-                // Horner's rule, over the lanes of both halves from the highest down.
+                // Horner's rule within each lane, from the highest window down.
                 let mut total = Point::<L>::identity();
-                for halves in [high, low] {
-                    let sums = self.by_lane(points, halves);
-                    for lane in (0..LANES as u64).rev() {
-                        total = total.doubled(LANE_BITS);
-                        total.add(&sums.broadcast(lane));
+                let mut last_bit = None;
+                for (halves, start) in [(high, u128::BITS), (low, 0)] {
+                    for window in halves.layout.windows() {
+                        let bit = start + window.shift;
+                        total = total.doubled(last_bit.replace(bit).map_or(0, |last| last - bit));
+                        self.plan.make(halves.biased, window);
+                        self.follow_plan(points);
+                        for saved in &self.saved[..window.greatest()] {
+                            total.add(saved);
+                        }
                     }
                 }
-                total.doubled(3).is_identity() == Mask::MAX
+
+                // Lane `n` counts 2^(16 n) times. Join them in pairs, until lane 0 has all.
+                for apart in [1, 2, 4] {
+                    total.add(&total.swap_lanes(apart.into()).doubled(apart * LANE_BITS));
+                }
+                total.doubled(3).is_identity() & 1 == 1
             },
         )
-    }
-
-    /// For each lane, the sum in which the multipliers are its own 16 bits of `halves`.
-    #[inline(always)]
-    fn by_lane(&mut self, points: &[Affine<L>], halves: Halves<'_>) -> Point<L> {
-        let mut sums = Point::identity();
-        for (number, window) in halves.layout.windows().enumerate() {
-            if number > 0 {
-                (0..window.width).for_each(|_| sums.add(&{ sums }));
-            }
-            self.plan.make(halves.biased, window);
-            self.follow_plan(points);
-            for saved in &self.saved[..window.greatest()] {
-                sums.add(saved);
-            }
-        }
-        sums
     }
 
     /// Writes every lane of `saved`, for each size of digit.

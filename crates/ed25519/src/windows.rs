@@ -49,7 +49,7 @@ impl Layout {
 pub struct Window {
     /// Where it starts in a lane's bits.
     pub shift: u32,
-    pub width: u32,
+    width: u32,
 }
 
 impl Window {

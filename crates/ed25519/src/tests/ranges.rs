@@ -74,8 +74,8 @@ impl Lanes for Ranged {
     }
 
     #[inline(never)]
-    fn shuffle(self, from: [u64; 4]) -> Self {
-        Self::among(&[self], |lane| self.words[from[lane % 4] as usize])
+    fn swap_lanes(self, apart: u64) -> Self {
+        Self::among(&[self], |lane| self.words[lane ^ apart as usize])
     }
 
     fn prefetch(&self) {}
