@@ -106,19 +106,26 @@ impl Address {
     }
 
     /// Whether this encodes a point of small order, for which anyone can sign.
+    #[inline]
     pub fn is_weak(&self) -> bool {
-        const ORDER_EIGHT: [[u8; 32]; 2] = [
-            *b"\x26\xe8\x95\x8f\xc2\xb2\x27\xb0\x45\xc3\xf4\x89\xf2\xef\x98\xf0\
-               \xd5\xdf\xac\x05\xd3\xc6\x33\x39\xb1\x38\x02\x88\x6d\x53\xfc\x05",
-            *b"\xc7\x17\x6a\x70\x3d\x4d\xd8\x4f\xba\x3c\x0b\x76\x0d\x10\x67\x0f\
-               \x2a\x20\x53\xfa\x2c\x39\xcc\xc6\x4e\xc7\xfd\x77\x92\xac\x03\x7a",
+        /// Each such y, as `halves` gives it: zero, one, p - 1, the two that wrap round to zero and one, and two of order eight.
+        const WEAK: [(u128, u128); 7] = [
+            (0, 0),
+            (1 << 120, 0),
+            (0xecffffffffffffffffffffffffffffff, !0x80),
+            (0xedffffffffffffffffffffffffffffff, !0x80),
+            (0xeeffffffffffffffffffffffffffffff, !0x80),
+            (
+                0x26e8958fc2b227b045c3f489f2ef98f0,
+                0xd5dfac05d3c63339b13802886d53fc05,
+            ),
+            (
+                0xc7176a703d4dd84fba3c0b760d10670f,
+                0x2a2053fa2c39ccc64ec7fd7792ac037a,
+            ),
         ];
-        let mut y = self.0;
-        y[31] &= 0x7f;
-        let zero_or_one = y[0] <= 1 && y[1..] == [0; 31];
-        // p - 1, and the two encodings that wrap round to zero and one.
-        let near_p = (0xec..=0xee).contains(&y[0]) && y[1..31] == [0xff; 30] && y[31] == 0x7f;
-        zero_or_one || near_p || ORDER_EIGHT.contains(&y)
+        let (first, last) = self.halves();
+        WEAK.contains(&(first, last & !0x80))
     }
 }
 
