@@ -8,6 +8,7 @@
 //! So a forger can only guess at one, and is right once in 2^64 requests.
 
 use crate::{Backend, Claim};
+use prefetch_index::prefetch_index;
 use siphasher::sip128::{Hasher128 as _, SipHasher13};
 use std::{
     hash::Hasher as _,
@@ -35,16 +36,9 @@ impl SignatureCache {
             .iter()
             .map(|(domain, claim)| self.fingerprint(domain, claim))
             .collect();
-        // Each load is likely to miss the processor's cache. In a loop that does nothing else,
-        // those misses overlap.
-        let is_known: Vec<_> = fingerprints
-            .iter()
-            .map(|(cell, fingerprint)| cell.load(Relaxed) == *fingerprint)
-            .collect();
-
         let mut new = Vec::with_capacity(claims.len());
-        for (claim, is_known) in claims.iter().zip(is_known) {
-            if !is_known {
+        for (claim, (cell, fingerprint)) in claims.iter().zip(&fingerprints) {
+            if cell.load(Relaxed) != *fingerprint {
                 new.push(*claim);
             }
         }
@@ -66,10 +60,10 @@ impl SignatureCache {
         hasher.write(domain.as_bytes());
         hasher.write(claim.message);
         let (cell, fingerprint) = hasher.finish128().as_u64();
-        (
-            &self.cells[cell as usize % self.cells.len()],
-            fingerprint.max(1),
-        )
+        // The cell is likely to miss the processor's cache. It can load while the next claims are hashed.
+        let at = cell as usize % self.cells.len();
+        prefetch_index(&self.cells, at);
+        (&self.cells[at], fingerprint.max(1))
     }
 }
 
