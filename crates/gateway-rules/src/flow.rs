@@ -8,10 +8,16 @@
 //! accept. By Little's law, a batch then takes about one span however heavy the load. A late batch leaves it no smaller than the span
 //! before that batch left: a validator that pauses has not become slower.
 //!
+//! The window learns a round trip late, and a burst is over by then. But near validators show much sooner that there is room. So
+//! while there is no queue, a batch that over `f` have voted on at once takes no place until it is late, up to a second window.
+//!
 //! **Haste.** Small batches and repeated runs both save time, and both make work for validators. That is a good trade
 //! until validators have a *standing queue*: a wait that no batch of the last span escaped. A burst or a pause makes
 //! none. More batches would only wait in that queue, so the time between them grows with it. A repeat costs far less than
 //! it saves, so repeats stop only once that queue is most of a batch's time.
+//!
+//! With `f` dark, the slowest machine sets every payment's time, and it is slow long before it has a standing queue. So batches
+//! are as far apart as its usual wait, within bounds, and no closer than the gateway's [share](super::share) allows.
 //!
 //! **Byzantine validators cannot steer it.**
 //!
@@ -19,10 +25,11 @@
 //!   they would by going dark, or lower it to the median honest validator's.
 //! - Only receipts widen the window, and only once their whole batch has ended. So it does not help to reply quickly, or
 //!   to cover most of each batch.
+//! - With one quick honest validator they can open the second window. The first wait of a slow one shuts it.
 //! - The network's delay is that of the slowest vote that a receipt needed, so they cannot understate it. To overstate it
 //!   they must cast useful votes, ahead of an honest validator's. Even then the span stops at [`tuning::LONGEST_SPAN`].
 
-use super::{context::Context, pace::Pace, queue::Queue, tuning::flow as tuning};
+use super::{context::Context, pace::Pace, queue::Queue, share::Share, tuning::flow as tuning};
 use lantern_core::RateLimit;
 use lantern_safety::{Duration, Instant};
 use std::collections::VecDeque;
@@ -41,6 +48,15 @@ impl<T: Copy> Samples<T> {
     fn since(&self, time: Instant) -> impl Iterator<Item = T> {
         let samples = self.0.range(..self.count_since(time));
         samples.map(|(_, sample)| *sample)
+    }
+
+    /// There must be one.
+    fn median(&self) -> T
+    where
+        T: Ord,
+    {
+        let mut all = Vec::from_iter(self.since(Instant::ZERO));
+        *all.select_nth_unstable((self.0.len() - 1) / 2).1
     }
 
     fn count_since(&self, time: Instant) -> usize {
@@ -65,8 +81,13 @@ pub struct Flow {
     /// How long each lot of receipts waited in validators' queues, and the least of the last span.
     waits: Samples<Duration>,
     standing_queue: Duration,
+    /// The median of them all.
+    usual_wait: Duration,
     round_trip: Option<Duration>,
     pace: Pace,
+    share: Share,
+    /// How many transfers are only waiting for far validators.
+    on_their_way: usize,
     /// What is owed for repeats. They may go on while one more lot of receipts would pay that.
     repeats: RateLimit<1>,
     last_refund: u64,
@@ -81,11 +102,14 @@ impl Flow {
             receipts: Samples::default(),
             waits: Samples::default(),
             standing_queue: Duration::ZERO,
+            usual_wait: Duration::ZERO,
             round_trip: None,
             pace: Pace::new(
                 Duration(context.settings.calm_interval()),
                 tuning::full_rate(context.network.size()),
             ),
+            share: Share::new(context.settings.siblings + 1),
+            on_their_way: 0,
             repeats: RateLimit::default(),
             last_refund: 0,
             lap: None,
@@ -100,10 +124,12 @@ impl Flow {
 
     /// Votes have given so many `receipts`, which `took` so long. With no queues they would have taken `delay`.
     pub fn voted(&mut self, context: &Context, receipts: usize, took: Duration, delay: Duration) {
-        let now = context.now;
+        let (now, took) = (context.now, context.peers.since_outage(context.now, took));
+        self.share.add_receipts(receipts);
         self.round_trip = Some(self.round_trip.map_or(took, |old| (old * 3 + took) / 4));
 
         self.waits.add(now, context.peers.quorums_wait(now - took));
+        self.usual_wait = self.waits.median();
         let waits = self.waits.since(now - span(context, delay));
         // It falls gently, or a flood of small batches would bring the queue back as soon as it had gone.
         let fallen = self.standing_queue * 3 / 4;
@@ -119,11 +145,11 @@ impl Flow {
     /// last of which `took` so long.
     pub fn ended(&mut self, context: &Context, receipts: usize, took: Duration, delay: Duration) {
         let (now, span) = (context.now, span(context, delay));
+        let took = context.peers.since_outage(now, took);
         self.receipts.add(now, receipts);
 
         // With no queue, what came in one round trip would come in each of a span's. So the window can double in that time.
-        let is_calm = self.standing_queue <= tuning::CALM_INTERVAL;
-        let sampled = if is_calm {
+        let sampled = if self.is_calm() {
             took.clamp(span / 2, span)
         } else {
             span
@@ -143,8 +169,21 @@ impl Flow {
         };
     }
 
-    /// Looks at how far the gateway's own `queue` has moved.
-    pub fn watch(&mut self, now: Instant, queue: &Queue) {
+    /// Takes the batches that have no quorum yet, although over `f` validators have voted on them with no wait: when each
+    /// was issued, and its size.
+    pub fn set_prompt(&mut self, now: Instant, batches: impl Iterator<Item = (Instant, usize)>) {
+        let on_time = batches.filter(|(issued, _)| now <= *issued + self.round_trip());
+        self.on_their_way = on_time.map(|(_, transfers)| transfers).sum();
+    }
+
+    fn is_calm(&self) -> bool {
+        self.standing_queue <= tuning::CALM_INTERVAL
+    }
+
+    /// Looks at how far the gateway's own `queue` has moved, and at the network's load.
+    pub fn watch(&mut self, context: &Context, queue: &Queue) {
+        let (now, peers) = (context.now, &context.peers);
+        (self.share).watch(peers.next_poll(), || peers.settled(&context.network, now));
         if self
             .lap
             .is_none_or(|lap| queue.departures() >= lap.ends_after)
@@ -159,7 +198,7 @@ impl Flow {
 
     /// How many transfers may be out for votes.
     pub fn window(&self) -> usize {
-        self.window
+        self.window + self.on_their_way.min(self.window) * usize::from(self.is_calm())
     }
 
     /// The smoothed time from issuing a batch to its receipts.
@@ -174,7 +213,7 @@ impl Flow {
 
     /// When the next batch may leave, if it is not full.
     pub fn next_batch(&self, context: &Context) -> Instant {
-        self.pace.due_after(self.interval(context))
+        self.pace.last() + self.interval(context)
     }
 
     /// The time between such batches.
@@ -190,7 +229,22 @@ impl Flow {
             self.standing_queue / 2
         };
         let excess = self.standing_queue - tuning::CALM_INTERVAL;
-        eased.min(excess).min(longest).max(self.pace.interval())
+        eased
+            .min(excess)
+            .min(longest)
+            .max(self.calm_interval(context))
+    }
+
+    /// The same, short of a standing queue.
+    fn calm_interval(&self, context: &Context) -> Duration {
+        let paced = self.pace.interval();
+        if context.settings.batch_interval_ms.is_some() {
+            return paced;
+        }
+        let calm = tuning::CALM_INTERVAL;
+        let shared = Duration(self.share.gateways()).clamp(tuning::LEAST_INTERVAL, calm);
+        let wanted = self.usual_wait.clamp(shared, calm * 2);
+        wanted.min(paced * wanted.max(calm).0 / calm.0)
     }
 
     /// Whether the next batch may repeat runs that are out for votes. That saves time on the network, and none in a queue.

@@ -26,7 +26,7 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The time between batches under full load. Unset, it is 25 ms while validators keep up, and grows with their queues.
+    /// The time between batches under full load. Unset, it is 10 to 25 ms while validators keep up, and grows with their queues.
     pub batch_interval_ms: Option<Millis>,
     /// In a backlog, how long batches wait in validators' queues. Less keeps light clients and reads quicker,
     /// and more keeps uneven validators busier. On a near network they wait less, down to half of this.

@@ -41,6 +41,7 @@ mod rests;
 mod rosters;
 mod round;
 mod seen;
+mod share;
 mod siblings;
 mod submit;
 mod tally;

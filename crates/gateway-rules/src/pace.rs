@@ -36,6 +36,11 @@ impl Pace {
         self.last + self.interval().max(least)
     }
 
+    /// When the last one left.
+    pub fn last(&self) -> Instant {
+        self.last
+    }
+
     /// Notes that a batch of `count` has left.
     pub fn sent(&mut self, now: Instant, count: usize) {
         let elapsed = now - self.last;

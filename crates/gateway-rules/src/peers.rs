@@ -6,6 +6,7 @@
 use super::{
     context::RequestId,
     tuning::{
+        flow::CALM_INTERVAL,
         peers as tuning,
         round::{LIFETIME, are_few},
     },
@@ -87,6 +88,8 @@ pub struct Peers {
     clock_offsets: Range<i64>,
     /// Since when fewer than a quorum of links have been up.
     no_quorum_since: Option<Instant>,
+    /// When the last such time ended.
+    regained_quorum: Instant,
     /// The latest status polls, and when each was sent.
     polls: VecDeque<(RequestId, Instant)>,
     next_poll: Instant,
@@ -105,6 +108,7 @@ impl Peers {
             clock_offsets: 1 - parameters.skew_ms as i64..oldest as i64,
             quorum: network.quorum(),
             no_quorum_since: None,
+            regained_quorum: Instant::ZERO,
             polls: VecDeque::new(),
             next_poll: Instant::ZERO,
             batches: VecDeque::new(),
@@ -129,6 +133,9 @@ impl Peers {
             peer.disconnected = now;
         }
 
+        if self.no_quorum_since.is_some() {
+            self.regained_quorum = now;
+        }
         self.no_quorum_since =
             (self.up().count() < self.quorum).then(|| self.no_quorum_since.unwrap_or(now));
     }
@@ -189,6 +196,16 @@ impl Peers {
     /// How long it takes to vote, less the time that it says was spent in its queue.
     pub fn delay(&self, validator: ValidatorId) -> Duration {
         self.peer(validator).delay()
+    }
+
+    /// Whether a vote of its that `took` so long had only its way to go, and its own work to wait for.
+    pub fn met_no_queue(&self, validator: ValidatorId, took: Duration) -> bool {
+        (self.peer(validator).least_round_trip).is_some_and(|it| took <= it + CALM_INTERVAL)
+    }
+
+    /// How much of the time that something `took` until now there were links to a quorum. An outage is no queue.
+    pub fn since_outage(&self, now: Instant, took: Duration) -> Duration {
+        took.min(now - self.regained_quorum)
     }
 
     /// The least wait in validators' queues that a quorum stayed within, by their latest votes `since` that time.
@@ -574,7 +591,7 @@ impl Peer {
                 self.delays.push_back(took);
             }
         }
-        self.waited = Some((now, took - self.delay()));
+        self.waited = Some((now, took.min(now - self.connected) - self.delay()));
     }
 
     /// Notes its answer to the poll that was `sent` one `round_trip` ago.

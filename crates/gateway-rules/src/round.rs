@@ -78,6 +78,8 @@ pub struct Round {
     awaited: Vec<Awaited>,
     /// How long each vote took to come.
     pub vote_times: BTreeMap<ValidatorId, Duration>,
+    /// How many of them met no queue.
+    prompt_votes: usize,
     /// How long its receipts would have taken if validators had no queues.
     pub network_delay: Duration,
     /// When it was last sent to anyone, before a quorum had replied. Stragglers' time counts from here. After an outage,
@@ -139,6 +141,7 @@ impl Round {
             tally,
             awaited: context.network.validators().map(awaited).collect(),
             vote_times: BTreeMap::new(),
+            prompt_votes: 0,
             network_delay: Duration::ZERO,
             asked_at: now,
             quorum_at: None,
@@ -196,7 +199,9 @@ impl Round {
             && header == self.batch.batch.header()
             && vote.voter == from
         {
-            self.vote_times.insert(from, context.now - self.issued);
+            let took = context.now - self.issued;
+            self.vote_times.insert(from, took);
+            self.prompt_votes += usize::from(context.peers.met_no_queue(from, took));
             let not_yet = self.tally.add(vote, refusals);
             self.find_early(context, &not_yet);
             if self.vouching.vouchers.is_empty() {
@@ -489,6 +494,11 @@ impl Round {
     /// Whether any run has neither been covered nor gone back to the pool.
     pub fn is_waiting(&self) -> bool {
         self.waiting > 0
+    }
+
+    /// Whether it has no quorum yet, but an honest validator has voted on it with no wait.
+    pub fn is_prompt(&self, context: &Context) -> bool {
+        self.quorum_at.is_none() && self.prompt_votes > context.network.faults()
     }
 
     /// Whether a sender still waits for [`Self::take_explained`].

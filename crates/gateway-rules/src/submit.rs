@@ -289,7 +289,7 @@ impl Submit {
         {
             self.issue(context);
         }
-        self.flow.watch(context.now, self.pool.queue());
+        self.flow.watch(context, self.pool.queue());
         context
             .siblings
             .flush(context.now, &context.peers, &mut context.effects);
@@ -428,6 +428,9 @@ impl Submit {
             round.resend(context, self.flow.round_trip());
             round.owes_reasons() || (!round.is_over(context) && (round.is_waiting() || !is_crowded))
         });
+        let prompt = (rounds.values()).filter(|round| round.is_prompt(context));
+        let prompt = prompt.map(|round| (round.issued, round.batch.signatures.len()));
+        self.flow.set_prompt(context.now, prompt);
         self.rounds = rounds;
     }
 

@@ -22,7 +22,11 @@ pub mod flow {
     /// core at each validator. Reads at their full rate are at least as far apart.
     pub const CALM_INTERVAL: Duration = Duration(25);
 
-    /// The transfers a second at which batches are that far apart. Fewer `validators` make a cheaper certificate, so the
+    /// While validators keep up, they are sent about a batch a millisecond by all gateways together, if that is more often. Each
+    /// gateway's are still this far apart under load, since each costs it a write and a vote's check for every validator.
+    pub const LEAST_INTERVAL: Duration = Duration(10);
+
+    /// The transfers a second at which batches are furthest apart. Fewer `validators` make a cheaper certificate, so the
     /// wait pays only under a heavier load: 800 a second with 100, and 28,000 with ten.
     pub fn full_rate(validators: usize) -> u64 {
         9_000_000 / (validators as u64 + 8).pow(2) + 1

@@ -15,7 +15,7 @@ use std::{
 };
 use tokio::task::JoinHandle;
 
-/// The backoff between attempts to connect. Its limit is short, since with a third of the committee
+/// The backoff from one attempt to connect to the next. Its limit is short, since with a third of the committee
 /// down, payments wait for every validator that comes back.
 const RECONNECT: Backoff<Duration> = Backoff {
     first: Duration::from_millis(25),
@@ -185,7 +185,7 @@ async fn keep_up(
     let mut lasted = None;
     loop {
         queue.drop_older_than(STALE_AFTER);
-        let generation = dialer.generation();
+        let (generation, dialled) = (dialer.generation(), tokio::time::Instant::now());
         let error = match dialer.connect().await {
             Ok(Connection {
                 key,
@@ -223,7 +223,7 @@ async fn keep_up(
         on_event(LinkEvent::Down(error));
 
         let pause = RECONNECT.after(failures);
-        tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+        tokio::time::sleep_until(dialled + pause.mul_f64(rand::random_range(0.5..1.0))).await;
         failures = failures.saturating_add(1);
     }
 }

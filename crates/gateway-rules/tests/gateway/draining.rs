@@ -57,6 +57,24 @@ fn a_short_backlog_drains_at_nine_tenths_of_capacity() {
     assert!(drained >= 90, "a short backlog drained at {drained}%");
 }
 
+#[test]
+fn a_batch_that_waited_out_an_outage_does_not_close_the_window() {
+    let mut world = World::new(4, 200);
+    world.cast(0..1, Role::Dark);
+    world.submit(0, 1, pay(&world, 0..1, 1));
+    world.run(2_000);
+    let window = world.gateways[0].load().1;
+
+    world.submit(0, 1, pay(&world, 1..2, 1));
+    world.forget_queue(1);
+    set_links(&mut world, 0..1, 0..2, false);
+    world.run(2_000);
+    set_links(&mut world, 0..1, 1..2, true);
+    world.run(500);
+    assert_eq!(world.confirmed.len(), 2);
+    assert_eq!(world.gateways[0].load().1, window);
+}
+
 /// How many certificates a validator gets on a new link, if the old one broke so long after a payment's was sent.
 fn certificates_sent_again(after_ms: u64) -> usize {
     let mut world = World::new(4, 100);

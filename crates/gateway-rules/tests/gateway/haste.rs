@@ -161,6 +161,33 @@ fn the_window_doubles_in_a_round_trip_while_validators_have_no_queue() {
     assert_eq!(world.causes.last(), Some(&QueueCause::Window));
 }
 
+/// Two validators are beside the gateway, and the third that it needs is across the world.
+fn mostly_near() -> World {
+    let mut world = wide_area();
+    world.round_trips[2] = 2;
+    world.run(2_000);
+    world
+}
+
+#[test]
+fn a_burst_of_two_windows_takes_one_round_trip_if_near_validators_show_room() {
+    let mut world = mostly_near();
+    let window = world.gateways[0].load().1 as u64;
+    world.submit(0, 1, pay(&world, 0..2 * window, 1));
+    world.run(220 + 25);
+    assert_eq!(world.confirmed.len() as u64, 2 * window);
+}
+
+#[test]
+fn near_validators_cannot_bury_a_far_one_that_has_stopped() {
+    let mut world = mostly_near();
+    let window = world.gateways[0].load().1 as u64;
+    world.stall(3, 5_000);
+    world.submit(0, 1, pay(&world, 0..2 * window + 2_000, 1));
+    world.run(3_000);
+    assert_eq!(batched(&world), 2 * window);
+}
+
 /// Validators are offered just what they can take, after a burst that left a tenth of a second's work beyond the window.
 #[test]
 fn a_queue_that_is_never_empty_but_moves_quickly_is_no_backlog() {

@@ -109,21 +109,25 @@ pub fn overload(world: &mut World, clients: u64, rate: u64, span: Millis) -> Ove
 }
 
 #[test]
-fn at_full_load_a_large_committee_gets_a_batch_every_twenty_five_milliseconds() {
-    let mut world = World::new(100, 200);
-    world.cast(0..33, Role::Dark);
-    for _ in 0..150 {
-        let first = world.now * 1_000;
-        world.submit(0, 1, pay(&world, first..first + 125, 1));
-        world.run(10);
+fn under_load_a_large_committee_gets_about_a_batch_a_millisecond_from_all_gateways() {
+    for (gateways, intervals) in [(1, 10..=10), (16, 15..=17), (40, 25..=25)] {
+        let mut world = World::new(100, 200);
+        world.cast(0..33, Role::Dark);
+        world.gateways_like_ours = gateways;
+        for _ in 0..400 {
+            let first = world.now * 1_000;
+            world.submit(0, 1, pay(&world, first..first + 10, 1));
+            world.run(10);
+        }
+        let issued = world.requests().filter_map(|(_, request)| match request {
+            Request::Vote(batch) => Some(batch.batch.header().issued),
+            _ => None,
+        });
+        let issued: Vec<_> = issued.collect();
+        assert!(issued[1] - issued[0] <= 15, "the first batches go at once");
+        let interval = (issued[issued.len() - 1] - issued[issued.len() - 6]) / 5;
+        assert!(intervals.contains(&interval), "{interval} ms, {gateways}");
     }
-    let issued = world.requests().filter_map(|(_, request)| match request {
-        Request::Vote(batch) => Some(batch.batch.header().issued),
-        _ => None,
-    });
-    let issued: Vec<_> = issued.collect();
-    assert!(issued[1] - issued[0] <= 15, "the first batches go at once");
-    assert_eq!(issued[issued.len() - 1] - issued[issued.len() - 6], 5 * 25);
 }
 
 #[test]

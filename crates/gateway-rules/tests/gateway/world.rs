@@ -38,6 +38,8 @@ pub struct World {
     pub sheds: bool,
     /// An honest one that keeps up, with a queue of this length. Its round trip includes that.
     pub standing: (usize, Millis),
+    /// For each receipt here, validators say that they have settled so many transfers.
+    pub gateways_like_ours: u64,
     /// Whether all that the gateways tell each other is lost.
     pub are_siblings_cut: bool,
     /// How long the second gateway takes to get to a validator's reply, or to its sibling's messages other than a status.
@@ -136,6 +138,7 @@ impl World {
             voting_times: Vec::new(),
             queued: Vec::new(),
             causes: Vec::new(),
+            gateways_like_ours: 1,
             are_siblings_cut: false,
             sibling_lag: 0,
             unconfirmed: Vec::new(),
@@ -344,7 +347,10 @@ impl World {
             0
         };
         self.validators[at].now = self.now;
-        if let Some(reply) = self.validators[at].answer(ask) {
+        if let Some(mut reply) = self.validators[at].answer(ask) {
+            if let Reply::Status(status) = &mut reply {
+                status.settled = self.gateways_like_ours * self.confirmed.len() as u64;
+            }
             let mut due = self.now + self.round_trips[at] / 2;
             if let Reply::Receipt(_) = reply {
                 self.looked_up[at] += 1;
