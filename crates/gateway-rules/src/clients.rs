@@ -9,10 +9,10 @@
 
 use super::{Client, Failure, tuning::clients as tuning};
 use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashMap;
 use lantern_core::RateLimit;
 use lantern_protocol::{BASE_DEPTH, Millis, api::Code};
 use lantern_safety::{Duration, Instant};
-use std::collections::BTreeMap;
 
 /// The client that submitted a transfer, and how many shares it gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,14 +60,21 @@ struct Quota {
     takeovers: RateLimit<1_000>,
 }
 
-#[derive(Default)]
 pub struct Clients {
-    quotas: BTreeMap<Client, Quota>,
+    quotas: HashMap<Client, Quota, ahash::RandomState>,
     held: usize,
     stalled: usize,
 }
 
 impl Clients {
+    pub fn new(hasher: ahash::RandomState) -> Self {
+        Self {
+            quotas: HashMap::with_hasher(hasher),
+            held: 0,
+            stalled: 0,
+        }
+    }
+
     /// How many transfers are in the pool.
     pub fn held(&self) -> usize {
         self.held
@@ -202,5 +209,6 @@ impl Clients {
                 quota.waste.debt(now) + quota.calls.debt(now) + quota.takeovers.debt(now) > 0;
             owes || quota.held + quota.stalled + quota.earned > 0
         });
+        self.quotas.shrink_to(4 * self.quotas.len());
     }
 }

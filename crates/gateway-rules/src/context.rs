@@ -6,7 +6,7 @@ use super::{
 };
 use crate::Time;
 use lantern_protocol::{
-    Digest, Network, Position, Slot, ValidatorId,
+    Certificate, Digest, Inclusion, Network, Position, Slot, ValidatorId,
     wire::{Request, RequestFrame},
 };
 use lantern_safety::{Duration, Instant, WallTime};
@@ -65,7 +65,7 @@ impl Context {
             now: Instant::ZERO,
             wall: WallTime::ZERO,
             owed: Owed::default(),
-            clients: Clients::default(),
+            clients: Clients::new(ahash::RandomState::with_seeds(seed, 16, 17, 18)),
             effects: VecDeque::new(),
             meter: Meter::default(),
             quorums: Vec::new(),
@@ -144,6 +144,19 @@ impl Context {
 
     pub fn answer(&mut self, ticket: Ticket, result: Result<Response, Failure>) {
         self.effects.push_back(Effect::Answered { ticket, result });
+    }
+
+    pub fn confirm(
+        &mut self,
+        ticket: Ticket,
+        inclusions: Vec<Inclusion>,
+        certificate: Arc<Certificate>,
+    ) {
+        self.effects.push_back(Effect::Confirmed {
+            ticket,
+            inclusions,
+            certificate,
+        });
     }
 
     /// Tells `ticket` that its transfer was dropped without a receipt. Consecutive failures that are alike share one effect.

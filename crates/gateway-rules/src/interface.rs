@@ -6,9 +6,9 @@ use super::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Blocked, Bundle, Credits, CreditsQuery, DoubleVote, Equivocation, LaneProof,
-    LaneQuery, ManyProof, ManyQuery, Millis, Query, ReadProof, Receipt, Signed, SignedTransfer,
-    Slot, UndecidedPage, ValidatorId, Verified,
+    Address, Blocked, Certificate, Credits, CreditsQuery, DoubleVote, Equivocation, Inclusion,
+    LaneProof, LaneQuery, ManyProof, ManyQuery, Millis, Query, ReadProof, Receipt, Signed,
+    SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
     api::{AccountView, Code, Delivered, Glance, LanesView, PaymentEvent, UndecidedQuery},
     wire::{ReplyFrame, RequestFrame},
 };
@@ -254,8 +254,12 @@ pub enum Effect {
         to: SiblingId,
         message: SiblingMessage,
     },
-    /// These transfers are confirmed.
-    Confirmed { ticket: Ticket, bundle: Bundle },
+    /// These transfers are confirmed. All who are owed receipts from one batch share its certificate.
+    Confirmed {
+        ticket: Ticket,
+        inclusions: Vec<Inclusion>,
+        certificate: Arc<Certificate>,
+    },
     /// The gateway has dropped these transfers without a receipt.
     Unconfirmed {
         ticket: Ticket,

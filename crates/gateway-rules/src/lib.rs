@@ -63,8 +63,8 @@ use context::Context;
 use feed::Feed;
 use glances::Glances;
 use lantern_protocol::{
-    Address, LaneQuery, Lineup, Millis, Network, Rosters, SignedTransfer, Slot, ValidatorId,
-    Verified,
+    Address, Bundle, LaneQuery, Lineup, Millis, Network, Rosters, SignedTransfer, Slot,
+    ValidatorId, Verified,
     api::ValidatorView,
     wire::{Reply, ReplyFrame, Request},
 };
@@ -304,9 +304,19 @@ impl Gateway {
             _ => None,
         };
         Some(match (sibling, effect) {
-            (Some(to), Effect::Confirmed { bundle, .. }) => Effect::Tell {
+            (
+                Some(to),
+                Effect::Confirmed {
+                    inclusions,
+                    certificate,
+                    ..
+                },
+            ) => Effect::Tell {
                 to,
-                message: SiblingMessage::Confirmed(bundle),
+                message: SiblingMessage::Confirmed(Bundle {
+                    inclusions,
+                    certificate: Arc::unwrap_or_clone(certificate),
+                }),
             },
             (Some(to), Effect::Unconfirmed { slots, failure, .. }) => Effect::Tell {
                 to,

@@ -24,13 +24,13 @@
 //! and a denial costs nothing. So everyone is asked at once, for as long as such checks keep ending in denials.
 
 use super::{
-    Client, Effect, Failure, Response, Ticket,
+    Client, Failure, Response, Ticket,
     calls::Calls,
     context::{Context, RequestId},
     tuning::{lookups as tuning, peers::PROMPT, quorum_calls::CALLER_TIMEOUT},
 };
 use lantern_protocol::{
-    Bundle, Lineup, MAX_BATCH, Receipt, SignedTransfer, Slot, ValidatorId,
+    Lineup, MAX_BATCH, Receipt, SignedTransfer, Slot, ValidatorId,
     api::Code,
     wire::{Reply, Request, RequestError},
 };
@@ -560,13 +560,7 @@ impl EndedLookup {
                     inclusion,
                     certificate,
                 } = Receipt::clone(receipt);
-                let bundle = Bundle {
-                    inclusions: vec![inclusion],
-                    certificate,
-                };
-                context
-                    .effects
-                    .push_back(Effect::Confirmed { ticket, bundle });
+                context.confirm(ticket, vec![inclusion], certificate.into());
             }
             Err(Code::ReceiptExpired) => {
                 context.unconfirm(ticket, self.slot, &self.not_kept(Code::ReceiptExpired))

@@ -7,7 +7,7 @@
 //! so anyone can make receipts a hundred times their usual size, by sending unfunded transfers.
 
 use super::{
-    Effect, Ticket,
+    Ticket,
     context::Context,
     tuning::{CHORES_AT_ONCE, recent as tuning},
 };
@@ -109,13 +109,8 @@ impl Recent {
             let inclusions = indexes
                 .into_iter()
                 .map(|index| kept.bundle.inclusions[index].clone());
-            let bundle = Bundle {
-                inclusions: inclusions.collect(),
-                certificate: kept.bundle.certificate.clone(),
-            };
-            context
-                .effects
-                .push_back(Effect::Confirmed { ticket, bundle });
+            let certificate = kept.bundle.certificate.clone();
+            context.confirm(ticket, inclusions.collect(), certificate.into());
         }
     }
 }

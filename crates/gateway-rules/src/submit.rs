@@ -33,7 +33,7 @@ use lantern_protocol::{
     wire::Reply,
 };
 use lantern_safety::{Duration, Instant};
-use std::{cell::LazyCell, collections::BTreeMap};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 pub struct Submit {
     pool: Pool,
@@ -196,14 +196,9 @@ impl Submit {
                 let confirmed = inclusions
                     .iter()
                     .map(|inclusion| (&inclusion.transfer, || inclusion.clone()));
+                let certificate = Arc::new(certificate);
                 for (ticket, inclusions) in self.take_confirmed(context, confirmed, |_| {}) {
-                    let bundle = Bundle {
-                        inclusions,
-                        certificate: certificate.clone(),
-                    };
-                    context
-                        .effects
-                        .push_back(Effect::Confirmed { ticket, bundle });
+                    context.confirm(ticket, inclusions, certificate.clone());
                 }
             }
             SiblingMessage::Unconfirmed(slots, failure) => {
@@ -490,14 +485,9 @@ impl Submit {
         // Ahead of the receipts, so that whoever spends on seeing one finds the money there.
         let sent = round.certify(context);
         self.certificates.keep(context, sent);
+        let shared = Arc::new(certificate.clone());
         for (ticket, inclusions) in owed {
-            let bundle = Bundle {
-                inclusions,
-                certificate: certificate.clone(),
-            };
-            context
-                .effects
-                .push_back(Effect::Confirmed { ticket, bundle });
+            context.confirm(ticket, inclusions, shared.clone());
         }
 
         if context.siblings.is_backlog(context.now) {
@@ -525,9 +515,11 @@ impl Submit {
             let Some(pooled) = pooled else { continue };
             note(&pooled);
 
-            pooled
-                .tickets()
-                .for_each(|ticket| owed.entry(ticket).or_default().push(inclusion()));
+            for ticket in pooled.tickets() {
+                // Most tickets are a wallet's, which is owed one.
+                let inclusions = owed.entry(ticket).or_insert_with(|| Vec::with_capacity(1));
+                inclusions.push(inclusion());
+            }
             if pooled
                 .tickets()
                 .any(|ticket| context.siblings.owner_of(ticket).is_none())

@@ -131,7 +131,7 @@ impl Server {
     /// Serves until `stop`. Requests under way then get a moment to finish.
     pub async fn serve(self, stop: impl Future<Output = ()>) {
         tracing::info!(address = %self.address(), "the gateway is listening");
-        self.http.serve(http::router(self.engine), stop).await;
+        http::serve(self.http, self.engine, stop).await;
         tracing::info!("the gateway has stopped");
     }
 }

@@ -1,6 +1,6 @@
 //! Who a request is from, and whose budget pays for it.
 
-use crate::{Limits, Refusal};
+use crate::{Limits, Refusal, unsent::Fresh};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use lantern_net::{Budget, Identity, Places};
 use lantern_protocol::{Address, Digest};
@@ -76,6 +76,7 @@ impl Class {
 #[derive(Clone)]
 pub(crate) struct ClassBudget {
     pub budget: Budget,
+    pub fresh: Fresh,
     total: usize,
     share: usize,
 }
@@ -84,6 +85,7 @@ impl ClassBudget {
     fn new(total: usize, share: usize) -> Self {
         Self {
             budget: Budget::new(total, share),
+            fresh: Fresh::default(),
             total,
             share,
         }

@@ -27,6 +27,7 @@ mod refusal;
 mod request;
 mod server;
 mod site;
+mod unsent;
 pub mod websocket;
 mod yielding;
 
@@ -37,7 +38,7 @@ pub use json::has_long_string;
 pub use proxy::Proxy;
 pub use refusal::Refusal;
 pub use server::Server;
-pub use site::Interrupted;
+pub use site::{Handling, Interrupted};
 
 /// What a [`Server`] may hold.
 #[derive(Clone, Copy, Debug)]

@@ -1,30 +1,26 @@
 //! Accepting connections, TLS, and a clean stop.
 
 use crate::{
-    Access, Entrance, Limits, Refusal,
+    Access, Caller, Entrance, Limits, Refusal,
     connection::{Connection, Tables},
     frames::Counted,
     request,
-    site::{Interrupted, Site},
+    site::{Handling, Interrupted, Shortcut, Site},
     yielding::Yielding,
 };
 use axum::{
     Router,
+    http::request::Parts,
     response::{IntoResponse, Response},
 };
+use futures_util::{StreamExt as _, stream::FuturesUnordered};
 use hyper::{rt::Executor, service::service_fn};
-use hyper_util::{
-    rt::TokioIo,
-    server::{
-        conn::auto::Builder,
-        graceful::{GracefulShutdown, Watcher},
-    },
-    service::TowerToHyperService,
-};
+use hyper_util::{rt::TokioIo, server::conn::auto::Builder, service::TowerToHyperService};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    sync::watch,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -57,6 +53,7 @@ pub struct Server {
     entrance: Arc<Entrance>,
     refuse: fn(Refusal) -> Response,
     interrupted: Interrupted,
+    shortcut: Shortcut,
 }
 
 impl Server {
@@ -68,6 +65,7 @@ impl Server {
             entrance: Arc::new(Entrance::new(limits)),
             refuse: Refusal::into_response,
             interrupted: |_| None,
+            shortcut: Box::new(|_, _, _| None),
         }
     }
 
@@ -102,12 +100,22 @@ impl Server {
         }
     }
 
+    /// Offers each request and its body to `shortcut`, before the router. It is charged and evicted like any other.
+    pub fn with_shortcut(
+        self,
+        shortcut: impl Fn(&Caller, &Parts, &[u8]) -> Option<Handling> + Send + Sync + 'static,
+    ) -> Self {
+        let shortcut = Box::new(shortcut);
+        Self { shortcut, ..self }
+    }
+
     /// Serves `router` until `stop`, and then gives requests under way a moment to finish. Dropping the future
     /// closes every connection at once.
     pub async fn serve(self, router: Router, stop: impl Future<Output = ()>) {
         let knows_anyone = self.entrance.directory.read().knows_anyone();
         let site = Arc::new(Site {
             router: TowerToHyperService::new(router.with_state(())),
+            shortcut: self.shortcut,
             limits: self.limits,
             entrance: self.entrance,
             tables: Arc::new(tables(self.limits.connections, knows_anyone)),
@@ -116,7 +124,7 @@ impl Server {
         });
         let stopped = CancellationToken::new();
         let _stop_on_drop = stopped.clone().drop_guard();
-        let graceful = GracefulShutdown::new();
+        let graceful = watch::Sender::new(());
 
         let mut stop = pin!(stop);
         loop {
@@ -133,19 +141,34 @@ impl Server {
 
             let is_proxy = site.entrance.directory.read().is_proxy(peer.ip());
             let connection = Connection::admit(&site.tables, peer.ip(), is_proxy, &stopped);
-            let conversation = open(site.clone(), connection.clone(), socket, graceful.watcher());
+            let conversation = open(
+                site.clone(),
+                connection.clone(),
+                socket,
+                graceful.subscribe(),
+            );
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
                     () = conversation => {}
-                    () = connection.closed() => {}
+                    () = when_woken(connection.closed()) => {}
                 }
             });
         }
 
         drop(self.listener);
-        let _ = timeout(GRACE, graceful.shutdown()).await;
+        graceful.send_replace(());
+        let _ = timeout(GRACE, graceful.closed()).await;
     }
+}
+
+/// Changes when the server stops, which then waits until all of these have been dropped.
+type Watcher = watch::Receiver<()>;
+
+/// Polls `rare` only when it has been woken itself. A connection is polled several times for each request, and to ask each
+/// time after all that could close it would cost a dozen cache misses.
+async fn when_woken(rare: impl Future) {
+    FuturesUnordered::from_iter([rare]).next().await;
 }
 
 /// Raises the limit on open files, and sizes the tables to fit within it. A newcomer can evict an
@@ -198,7 +221,7 @@ async fn converse(
     site: Arc<Site>,
     connection: Arc<Connection>,
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    watcher: Watcher,
+    mut watcher: Watcher,
 ) {
     let protocols = protocols(&site.limits, Spawner(connection.clone()));
     let socket = Counted::new(socket, connection.clone());
@@ -211,9 +234,13 @@ async fn converse(
     });
 
     // A client that hangs up or talks nonsense is not worth a line in the log.
-    let _ = watcher
-        .watch(protocols.serve_connection_with_upgrades(TokioIo::new(socket), service))
-        .await;
+    let mut serving = pin!(protocols.serve_connection_with_upgrades(TokioIo::new(socket), service));
+    tokio::select! {
+        biased;
+        () = when_woken(watcher.changed()) => serving.as_mut().graceful_shutdown(),
+        _ = serving.as_mut() => return,
+    }
+    let _ = serving.await;
 }
 
 /// Gives each HTTP/2 request a task, unless its connection is about to be dropped.

@@ -385,7 +385,15 @@ impl World {
         }
         while let Some(effect) = self.gateways[gateway].poll() {
             match effect {
-                Effect::Confirmed { ticket, bundle } => {
+                Effect::Confirmed {
+                    ticket,
+                    inclusions,
+                    certificate,
+                } => {
+                    let bundle = Bundle {
+                        inclusions,
+                        certificate: (*certificate).clone(),
+                    };
                     for inclusion in &bundle.inclusions {
                         self.unanswered
                             .remove(&(gateway, ticket, inclusion.transfer.slot()));

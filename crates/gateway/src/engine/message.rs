@@ -1,6 +1,6 @@
 //! What other threads send to the engine's, and where its results go.
 
-use super::{canvass::Canvass, intake::Findings, watch::Snapshot};
+use super::{canvass::Canvass, intake::Findings, paid::Paid, watch::Snapshot};
 use lantern_compact::Piece;
 use lantern_gateway_rules::{
     Call, Client, Cursor, Failure, Response, SiblingId, SiblingMessage, Ticket,
@@ -90,6 +90,7 @@ impl Message {
 /// Where a ticket's results go.
 pub enum Sink {
     Once(Once<Response>),
+    Payment(Once<Paid>),
     Stream(mpsc::Sender<Outcome>),
     /// A subscription, and whoever still waits to hear that it was admitted.
     Feed(FeedSink, Option<Once<()>>),

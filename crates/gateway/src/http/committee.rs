@@ -7,6 +7,7 @@ use super::extract::Fault;
 use crate::{Engine, problem::problem};
 use axum::{
     extract::{MatchedPath, Request, State},
+    http::Uri,
     middleware::Next,
     response::{IntoResponse as _, Response},
 };
@@ -26,21 +27,23 @@ const UNPROVED: [&str; 10] = [
     "/ready",
 ];
 
+/// Whether whoever asks for `uri` can verify what the committee signs.
+pub fn can_verify(engine: &Engine, uri: &Uri) -> bool {
+    let mut pairs = uri.query().unwrap_or_default().split('&');
+    pairs.any(|pair| pair.starts_with("committee=")) || engine.network().committee().number() == 0
+}
+
 pub async fn check(
     State(engine): State<Engine>,
     route: MatchedPath,
     request: Request,
     next: Next,
 ) -> Response {
-    let committee = engine.network().committee().number();
-    let mut pairs = request.uri().query().unwrap_or_default().split('&');
-    if committee == 0
-        || UNPROVED.contains(&route.as_str())
-        || pairs.any(|pair| pair.starts_with("committee="))
-    {
+    if can_verify(&engine, request.uri()) || UNPROVED.contains(&route.as_str()) {
         return next.run(request).await;
     }
 
+    let committee = engine.network().committee().number();
     let detail =
         "validators' keys have changed; upgrade this program, so that it follows the rosters";
     let outdated = Problem {

@@ -15,14 +15,21 @@ pub const SIGNED_TRANSFER: usize = 450;
 
 /// About how long these receipts are as JSON, and no less. Those of one run list its transfers once between them.
 pub fn json_length(inclusions: &[Inclusion], certificate: &Certificate) -> usize {
+    inclusions_json_length(inclusions) + votes_json_length(certificate)
+}
+
+pub fn votes_json_length(certificate: &Certificate) -> usize {
     let votes = certificate.votes.iter();
-    let votes = votes.map(|vote| 176 + 27 * vote.shortfalls.len());
+    votes.map(|vote| 176 + 27 * vote.shortfalls.len()).sum()
+}
+
+pub fn inclusions_json_length(inclusions: &[Inclusion]) -> usize {
     let runs = inclusions.chunk_by(|a, b| a.run == b.run && a.leaf < b.leaf);
     let runs = runs.map(|run| {
         let last = &run[run.len() - 1];
         168 * last.earlier.len() + (400 + 67 * last.path.len()) * (run.len() + 1)
     });
-    votes.chain(runs).sum()
+    runs.sum()
 }
 
 /// What `render` writes, which is about `length` bytes, unless there is no room for that. Charge for it at once.
@@ -42,8 +49,12 @@ pub async fn make(
         return Some(make());
     }
 
-    // The room lasts as long as the work, even if the caller hangs up.
-    let room = caller.reserve(length).await?;
-    let (bytes, _room) = engine.work(move || (make(), room)).await.ok()?;
-    Some(bytes)
+    // Boxed, so that the many short answers do not carry its state.
+    Box::pin(async move {
+        // The room lasts as long as the work, even if the caller hangs up.
+        let room = caller.reserve(length).await?;
+        let (bytes, _room) = engine.work(move || (make(), room)).await.ok()?;
+        Some(bytes)
+    })
+    .await
 }

@@ -56,7 +56,14 @@ impl ScriptedGateway {
             transfers,
         };
         self.ask(cluster, input, |effect| match effect {
-            Effect::Confirmed { bundle, .. } => Some(Ok(bundle)),
+            Effect::Confirmed {
+                inclusions,
+                certificate,
+                ..
+            } => Some(Ok(Bundle {
+                inclusions,
+                certificate: (*certificate).clone(),
+            })),
             Effect::Unconfirmed { failure, .. } => Some(Err(failure)),
             _ => None,
         })

@@ -272,10 +272,12 @@ impl Cheat {
 
 fn forge(effect: &mut Effect, dice: &mut Dice) {
     match effect {
-        Effect::Confirmed { bundle, .. } if dice.percent(30) => {
-            bundle.inclusions[0].transfer.amount += 1
+        Effect::Confirmed { inclusions, .. } if dice.percent(30) => {
+            inclusions[0].transfer.amount += 1
         }
-        Effect::Confirmed { bundle, .. } => cheapen(&mut bundle.certificate, dice),
+        Effect::Confirmed { certificate, .. } => {
+            cheapen(std::sync::Arc::make_mut(certificate), dice)
+        }
         Effect::Unconfirmed { failure, .. } => failure.code = Code::Conflict,
         Effect::Send {
             ask:
