@@ -345,7 +345,8 @@ impl Siblings {
     /// Takes a sibling's `holdings`. Of two that have crossed, all prefer the one with the greater salt.
     pub fn hear_holdings(&mut self, now: Instant, from: SiblingId, holdings: &[Holding]) {
         let salt = self.all[from].status.salt;
-        for &holding in holdings {
+        for (nth, &holding) in holdings.iter().enumerate() {
+            (holdings.get(nth + 16)).inspect(|ahead| self.holdings.prefetch(**ahead));
             let rival = self.holdings.rival_of(holding);
             if rival.and_then(|it| self.salt_of(it)) <= Some(salt) {
                 self.holdings.set(now, Some(from), holding);

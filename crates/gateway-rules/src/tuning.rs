@@ -372,9 +372,9 @@ pub mod siblings {
     /// How many withdrawn slots are remembered for each sibling, at least: eight longest messages.
     pub const MAX_WITHDRAWN: usize = 1 << 16;
 
-    /// How many holdings are remembered, at least: twelve seconds of the full load, which outlasts a wallet's wait for its
-    /// first copy. So many just fit a table of 40 MB, and there are two.
-    pub const MAX_HOLDINGS: usize = 7 << 18;
+    /// How many holdings are remembered, in 64 MB. Nearly all then last through twelve seconds of the full load, which
+    /// outlasts a wallet's wait for its first copy.
+    pub const MAX_HOLDINGS: usize = 1 << 22;
 
     /// For this long after a withdrawal, what a sibling says of its slot may have crossed it.
     pub const LONGEST_CROSSING: Duration = Duration(2 * LONGEST_SILENCE.0);

@@ -10,7 +10,10 @@ use crate::{
     queue::Places,
     tuning::pool as tuning,
 };
-use lantern_protocol::{MAX_BATCH, MAX_RUN, SignedTransfer, Slot, api::Code};
+use lantern_protocol::{
+    MAX_BATCH, MAX_RUN, SignedTransfer, Slot,
+    api::{Code, QueueCause},
+};
 use lantern_safety::Duration;
 use std::collections::BTreeSet;
 
@@ -136,6 +139,10 @@ impl Pool {
 
             for pooled in sender.transfers.range_mut(..length) {
                 pooled.sendings.add_batch(now);
+                let halfway = pooled.arrived + (now - pooled.arrived) / 2;
+                if pooled.cause == QueueCause::Checking && sender.progressed < halfway {
+                    pooled.cause = QueueCause::Window;
+                }
             }
             sender.sent = Some(SentRun {
                 round,
