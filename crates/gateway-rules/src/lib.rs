@@ -183,9 +183,9 @@ impl Gateway {
         (slots.iter()).for_each(|&slot| overload.turn_away(*now, client, slot));
     }
 
-    /// In overload, how long a transfer that gets `overloaded` should stay away.
+    /// In overload or a long backlog, how long a transfer that gets `overloaded` should stay away.
     pub fn rest(&self) -> Option<Millis> {
-        Some(self.context.overload.rest(self.context.now)?.0)
+        Some(self.context.overload.rest_of_a_wallet(self.context.now)?.0)
     }
 
     /// As [`Input::Subscribe`], for one feed of from 1 to 1,024 `accounts`.
@@ -256,7 +256,8 @@ impl Gateway {
         context.quorums.clear();
 
         context.poll_status();
-        context.overload.tick(context.now);
+        let is_busy = context.siblings.is_busy(context.now) && context.peers.has_quorum();
+        context.overload.tick(context.now, is_busy);
         self.submit.tick(context, &mut self.reads);
         self.quorum_calls.tick(context);
         self.glances.tick(context);

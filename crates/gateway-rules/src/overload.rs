@@ -43,6 +43,8 @@ pub struct Overload {
     most_refused: usize,
     next_generation: Instant,
     refused_at: Option<Instant>,
+    /// Since when the gateway has had a backlog.
+    busy_since: Option<Instant>,
 }
 
 impl Overload {
@@ -58,6 +60,7 @@ impl Overload {
             most_refused,
             next_generation: Instant::ZERO,
             refused_at: None,
+            busy_since: None,
         }
     }
 
@@ -139,7 +142,17 @@ impl Overload {
         Some(((now - self.since?) / 2).min(tuning::LONGEST_REST))
     }
 
-    pub fn tick(&mut self, now: Instant) {
+    /// The same for a wallet, which may also have met a full queue. Those that an overload leaves behind can be millions, and to
+    /// refuse each twice a second would take the time that serves them.
+    pub fn rest_of_a_wallet(&self, now: Instant) -> Option<Duration> {
+        let in_backlog =
+            (self.busy_since).map(|since| ((now - since) / 2).min(tuning::LONGEST_REST));
+        (self.rest(now)).max(in_backlog.filter(|rest| *rest >= tuning::STALE_AFTER))
+    }
+
+    /// The gateway `is_busy` while it has a backlog of its own, that a quorum is working on.
+    pub fn tick(&mut self, now: Instant, is_busy: bool) {
+        self.busy_since = is_busy.then(|| self.busy_since.unwrap_or(now));
         if now >= self.next_generation {
             self.next_generation = now + tuning::LONGEST_REST * 2;
             self.age();

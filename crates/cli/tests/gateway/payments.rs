@@ -14,6 +14,30 @@ use reqwest::Client;
 use std::{collections::BTreeMap, net::TcpStream};
 use tokio_tungstenite::{connect_async, tungstenite::Message};
 
+/// Only a payment passes the router's layers by.
+#[tokio::test]
+async fn a_payments_answer_has_the_headers_of_any_other_receipt() {
+    let net = Net::start("--gateways 1");
+    let (http, signed) = (Client::new(), net.sign("alice", 0, net.address("bob"), 5));
+    let path = format!("/v1/accounts/{}/receipts/0", signed.transfer.sender);
+    let origin = "https://shop.example";
+    let paying = http.post(url(&net, 0, "/v1/transfers")).json(&signed);
+    let mut paid = settled(paying.header("origin", origin)).await;
+    let fetching = http.get(url(&net, 0, &path)).header("origin", origin);
+    let mut fetched = loop {
+        let response = settled(fetching.try_clone().unwrap()).await;
+        if response.status() != 404 {
+            break response;
+        }
+    };
+    for response in [&mut paid, &mut fetched] {
+        assert_eq!(response.status(), 200);
+        response.headers_mut().remove("date");
+        response.headers_mut().remove("content-length");
+    }
+    assert_eq!(paid.headers(), fetched.headers());
+}
+
 #[tokio::test]
 async fn bad_input_gets_a_problem_and_a_resend_gets_a_receipt() {
     let net = Net::start("--gateways 2");

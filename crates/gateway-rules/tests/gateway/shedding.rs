@@ -24,7 +24,11 @@ struct Payers {
 
 impl Payers {
     fn new() -> Self {
-        let mut world = World::with_settings(4, 100, Settings::default());
+        Self::with_settings(Settings::default())
+    }
+
+    fn with_settings(settings: Settings) -> Self {
+        let mut world = World::with_settings(4, 100, settings);
         world.cost_us = 1_000_000 / CAPACITY;
         Self {
             world,
@@ -153,6 +157,22 @@ fn at_twice_the_capacity_nine_tenths_of_it_get_receipts_within_two_seconds() {
 #[test]
 fn so_they_do_if_each_wallet_has_an_address_of_its_own() {
     bears_twice_the_capacity(|number| number);
+}
+
+/// Z700.
+#[test]
+fn those_that_an_overload_leaves_outside_a_full_queue_come_back_seldom() {
+    let max_queue = 3 * CAPACITY as usize;
+    let mut payers = Payers::with_settings(Settings {
+        max_queue,
+        ..Settings::default()
+    });
+    payers.offer(400, 5, |number| number % 4);
+    let (left, before) = (payers.unpaid.len(), payers.refused.values().sum::<u32>());
+    payers.offer(0, 20, |number| number % 4);
+    assert_eq!(payers.unpaid.len(), 0);
+    let refusals = (payers.refused.values().sum::<u32>() - before) as usize;
+    assert!(refusals <= 2 * left, "{refusals} refusals of {left}");
 }
 
 #[test]
