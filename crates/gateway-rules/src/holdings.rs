@@ -104,6 +104,10 @@ impl Holdings {
         prefetch_index(&self.buckets, self.index(tag(holding.slot)));
     }
 
+    pub fn prefetch_slot(&self, slot: &Slot) {
+        prefetch_index(&self.buckets, self.index(tag(fingerprint(slot))));
+    }
+
     fn index(&self, tag: u64) -> usize {
         self.hasher.hash_one(tag) as usize & (self.buckets.len() - 1)
     }

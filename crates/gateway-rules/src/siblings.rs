@@ -318,6 +318,13 @@ impl Siblings {
         Some(self.homes.iter().find(|it| it.0 == home)?.1)
     }
 
+    /// Begins to bring the holdings of these `slots` into the processor's cache.
+    pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
+        if self.is_passing {
+            slots.for_each(|slot| self.holdings.prefetch_slot(&slot));
+        }
+    }
+
     /// Whether a sibling has checked the signature of this very transfer.
     pub fn has_checked(&self, signed: &SignedTransfer) -> bool {
         if !self.is_passing {
