@@ -5,8 +5,7 @@
 //! is turned away when its turn comes, and a newer one takes its place. The queue is fair, so no light client waits that long.
 //!
 //! Wallets come back, and soon outnumber the new ones. So the gateway remembers whom it has turned away, and refuses those at the
-//! door while others are waiting. It does the same to a new one, once over half a second's work is waiting. That costs no
-//! signature, and tells no sibling. Once the overload is over, they are a backlog like any other.
+//! door while others are waiting. That costs no signature. Once the overload is over, they are a backlog like any other.
 
 use super::{Client, tuning::overload as tuning};
 use hashbrown::HashMap;
@@ -22,15 +21,6 @@ struct Sample {
     receipts: usize,
 }
 
-/// What a transfer at the door would wait behind.
-#[derive(Clone, Copy)]
-pub struct Line {
-    /// When the oldest in its client's line came.
-    pub oldest: Instant,
-    /// How many wait in all lines.
-    pub length: usize,
-}
-
 /// A sender that has been turned away.
 #[derive(Clone, Copy, Default)]
 struct Refused {
@@ -42,8 +32,6 @@ struct Refused {
 
 pub struct Overload {
     sample: Sample,
-    /// The receipts of the sample before.
-    carried: usize,
     last_receipt: Instant,
     /// When the overload began, if there is one.
     since: Option<Instant>,
@@ -64,7 +52,6 @@ impl Overload {
     pub fn new(hasher: ahash::RandomState, most_refused: usize) -> Self {
         Self {
             sample: Sample::default(),
-            carried: 0,
             last_receipt: Instant::ZERO,
             since: None,
             dissent: None,
@@ -84,22 +71,20 @@ impl Overload {
     }
 
     /// A transfer for `slot` has come that is not in the pool. It `is_a_copy` if a sibling has had it. Returns whether it may
-    /// join the `line`. One whose sender `is_pooled` always may, unless that would leave a gap.
+    /// join a line that has waited since the `oldest` in it came.
     pub fn lets_in(
         &mut self,
         now: Instant,
         (client, slot): (Client, Slot),
         is_a_copy: bool,
-        line: Line,
-        is_pooled: impl FnOnce() -> bool,
+        oldest: Instant,
     ) -> bool {
         let known = self.find(client, slot);
         let Refused { end, is_out } = known.unwrap_or_default();
         self.sample.new += usize::from(!is_a_copy && slot.sequence >= end);
 
-        let has_no_room = self.since.is_some() && now >= line.oldest + tuning::STALE_AFTER / 4;
-        let would_be_late = line.length > self.carried / 2 && self.since <= Some(line.oldest);
-        if has_no_room && (is_out || is_a_copy || (would_be_late && !is_pooled())) {
+        let has_no_room = self.since.is_some() && now >= oldest + tuning::STALE_AFTER / 4;
+        if has_no_room && (is_out || is_a_copy) {
             self.turn_away(now, client, slot);
             return false;
         }
@@ -112,9 +97,7 @@ impl Overload {
 
     /// Brings what is known of these senders into the processor's cache. In a loop that does nothing else, the misses overlap.
     pub fn prefetch(&self, client: Client, slots: impl Iterator<Item = Slot>) {
-        if self.refused.iter().any(|it| !it.is_empty()) {
-            std::hint::black_box(slots.filter_map(|slot| self.find(client, slot)).count());
-        }
+        std::hint::black_box(slots.filter_map(|slot| self.find(client, slot)).count());
     }
 
     /// Whether the sender of `slot` has been turned away since this transfer was let in. It would now lack its predecessor.
@@ -201,7 +184,6 @@ impl Overload {
                 Some(first) => self.since = self.since.xor(Some(first)),
             }
         }
-        self.carried = receipts;
         self.sample = Sample {
             began: now,
             ..Sample::default()

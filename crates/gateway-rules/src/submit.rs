@@ -13,7 +13,6 @@ use super::{
     evidence::Evidence,
     flow::Flow,
     lookups::{Asker, EndedLookup, Lookups},
-    overload::Line,
     pool::{BatchLimits, Pool, Pooled, Runs, Submitter, Unpooled},
     reads::{Reader, Reads, Wanted},
     recent::Recent,
@@ -92,22 +91,16 @@ impl Submit {
             checking.oldest.map(Instant),
         ];
         let oldest = waiting.into_iter().flatten().fold(now, Instant::min);
-        let mut line = Line {
-            oldest,
-            length: self.pool.queue().len() + checking.all,
-        };
         let slots = transfers.iter().map(|signed| signed.transfer.slot());
         context.siblings.prefetch(slots.clone());
         context.overload.prefetch(client, slots);
         let mut copies = Vec::new();
         transfers.retain(|signed| {
             let (slot, is_a_copy) = (signed.transfer.slot(), context.siblings.has_checked(signed));
-            let is_pooled = || self.pool.holds_any_through(slot);
-            if !(context.overload).lets_in(now, (client, slot), is_a_copy, line, is_pooled) {
+            if !(context.overload).lets_in(now, (client, slot), is_a_copy, oldest) {
                 refused.push(slot);
                 return false;
             }
-            line.length += 1;
             copies.extend(is_a_copy.then_some(*signed));
             !is_a_copy
         });
