@@ -10,10 +10,7 @@ use crate::{
     queue::Places,
     tuning::pool as tuning,
 };
-use lantern_protocol::{
-    MAX_BATCH, MAX_RUN, SignedTransfer, Slot,
-    api::{Code, QueueCause},
-};
+use lantern_protocol::{MAX_BATCH, MAX_RUN, SignedTransfer, Slot, api::Code};
 use lantern_safety::Duration;
 use std::collections::BTreeSet;
 
@@ -137,13 +134,7 @@ impl Pool {
                 runs.repeats += length.min((run.end - first) as usize);
             }
 
-            for pooled in sender.transfers.range_mut(..length) {
-                pooled.sendings.add_batch(now);
-                let halfway = pooled.arrived + (now - pooled.arrived) / 2;
-                if pooled.cause == QueueCause::Checking && sender.progressed < halfway {
-                    pooled.cause = QueueCause::Window;
-                }
-            }
+            sender.add_batch(now, length);
             sender.sent = Some(SentRun {
                 round,
                 end: first + length as u64,

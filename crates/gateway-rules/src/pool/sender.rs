@@ -260,6 +260,17 @@ impl Sender {
         }
     }
 
+    /// Notes that a run of this `length` leaves. A wait for the signature check is to blame only if it was most of the wait.
+    pub fn add_batch(&mut self, now: Instant, length: usize) {
+        for pooled in self.transfers.range_mut(..length) {
+            pooled.sendings.add_batch(now);
+            let halfway = pooled.arrived + (now - pooled.arrived) / 2;
+            if pooled.cause == QueueCause::Checking && self.progressed < halfway {
+                pooled.cause = QueueCause::Window;
+            }
+        }
+    }
+
     /// Notes that all of its transfers now wait for a retry.
     pub fn blame_a_retry(&mut self) {
         (self.transfers.iter_mut()).for_each(|pooled| pooled.cause = QueueCause::Retry);
