@@ -54,7 +54,7 @@ fn pruning_loses_nothing_that_was_logged_again() {
     assert_eq!(node.safety.relog_state(covered, Vec::new()).len(), 1);
     node.sync();
 
-    node.safety.relog_locks();
+    node.safety.relog_locks(covered);
     let lengths = node
         .sync()
         .into_iter()
@@ -63,6 +63,31 @@ fn pruning_loses_nothing_that_was_logged_again() {
 
     let pruned = Node::start_on(&accounts(&node), covered, node.disk.clone());
     assert_nothing_was_lost(&node, pruned);
+}
+
+/// Under load those are a quarter of a second's transfers, and every validator would stop at once to copy them.
+#[test]
+fn a_lock_whose_own_record_will_be_replayed_is_not_logged_again() {
+    for has_restarted in [false, true] {
+        let mut node = Node::voting();
+        node.vote(&[alice(0, 5)]);
+        let covered = node.vote(&[bob(0, 7)]).record.unwrap();
+        node.sync();
+        if has_restarted {
+            node = node.crash().joined();
+            node.sync();
+        }
+
+        node.safety.relog_locks(covered);
+        let [Record::Locks(locks)] = &node.sync()[..] else {
+            panic!("the locks fit in one record")
+        };
+        assert!(locks.iter().map(|lock| lock.signed).eq([alice(0, 5)]));
+
+        let pruned = Node::start_on(&accounts(&node), covered, node.disk.clone());
+        assert_eq!(pruned.locked(ALICE), [alice(0, 5)]);
+        assert_eq!(pruned.locked(BOB), [bob(0, 7)]);
+    }
 }
 
 #[test]
@@ -76,7 +101,7 @@ fn a_parked_entry_that_will_be_replayed_is_not_logged_again() {
 fn records_that_the_checkpoint_already_holds_do_nothing() {
     let mut node = Node::voting();
     node.vote(&[alice(0, 5)]);
-    node.safety.relog_locks();
+    node.safety.relog_locks(node.safety.wal().end());
     node.settle(&[alice(0, 5)]);
     node.sync();
 

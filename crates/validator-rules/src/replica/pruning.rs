@@ -160,7 +160,7 @@ impl Replica {
     /// That does not count towards the next checkpoint, or enough locks would make one due for ever.
     pub fn relog_locks(&mut self, mut point: PrunePoint) -> PrunePoint {
         let before = self.log_weight();
-        self.safety.relog_locks();
+        self.safety.relog_locks(point.covered);
         self.relog_equivocations();
         self.relog_missing();
         point.weight += self.log_weight() - before;
