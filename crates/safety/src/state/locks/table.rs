@@ -52,9 +52,11 @@ impl<T> Table<T> {
         (self.buckets.iter()).flat_map(|bucket| bucket.items.iter().flatten())
     }
 
+    /// Up to a tenth of searches go on to the next bucket.
     #[inline]
     pub fn prefetch(&self, hash: u64) {
         prefetch_index(&self.buckets, self.home(hash as u32));
+        prefetch_index(&self.buckets, self.home((hash as u32).wrapping_add(1)));
     }
 
     /// The item that has `hash`, and `is_wanted`.
