@@ -307,13 +307,13 @@ impl Peer {
     }
 
     /// Notes those of a page's `entries` that we lack.
-    fn list(&mut self, replica: &Replica, entries: Vec<(u64, Listing)>) {
+    fn list(&mut self, replica: &Replica, mut entries: Vec<(u64, Listing)>) {
         let delay = replica.certificate_delay().average();
         let fetch_at = replica.now().steady + delay.clamp(MIN_FETCH_DELAY, MAX_FETCH_DELAY);
 
-        // Every peer lists nearly every entry, so these lookups are many. Back to back, their cache misses overlap.
-        let ids: Vec<_> = entries.iter().map(|(_, listing)| listing.id()).collect();
-        for ((index, listing), id) in entries.into_iter().zip(ids) {
+        entries.retain(|(_, listing)| !replica.feed().has_just_listed(listing));
+        for (index, listing) in entries {
+            let id = listing.id();
             // A poll's page repeats what was pushed while that poll was on its way.
             let is_noted = || {
                 let at = (self.lacking).binary_search_by_key(&index, |noted| noted.index);

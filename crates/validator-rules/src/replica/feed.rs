@@ -41,12 +41,21 @@ pub(crate) struct Feed {
     /// The newest entries' listings, each with its index.
     listings: VecDeque<(LogIndex, Listing)>,
     listing_bytes: usize,
+    /// How many listings have been dropped, and by [`place_of`] its batch, how many came before each of the very newest.
+    dropped: usize,
+    newest: Vec<usize>,
     /// The entries that need not be fetched, with the index of those that are listed.
     known: Known,
     /// Those of them that are not listed, oldest first.
     passed_over: VecDeque<EntryId>,
     /// For each incarnation that restarted on this log: where the log ended at the last such restart.
     restarts: BTreeMap<Millis, LogIndex>,
+}
+
+/// Batches that share a place cost only time.
+fn place_of(set: &CertifiedSet) -> usize {
+    let [low, high, ..] = set.header.root.0;
+    usize::from(u16::from_le_bytes([low, high])) % BLOCK
 }
 
 impl Feed {
@@ -57,6 +66,8 @@ impl Feed {
             items: Items::default(),
             listings: VecDeque::new(),
             listing_bytes: 0,
+            dropped: 0,
+            newest: vec![0; BLOCK],
             known: Known::with_hasher(hasher),
             passed_over: VecDeque::new(),
             restarts: BTreeMap::new(),
@@ -80,6 +91,13 @@ impl Feed {
         self.known.contains_key(id)
     }
 
+    /// If this is true, it [knows](Self::knows) the entry. Every peer lists nearly every entry, and this spares a hash and a cache miss.
+    pub fn has_just_listed(&self, listing: &Listing) -> bool {
+        let number = (listing.certified_set()).map(|set| self.newest[place_of(set)]);
+        let ours = number.and_then(|number| self.listings.get(number.checked_sub(self.dropped)?));
+        ours.is_some_and(|(index, ours)| ours == listing && *index >= self.covers[0].index)
+    }
+
     /// The record of a listed entry.
     pub fn record_of(&self, id: &EntryId) -> Option<LogIndex> {
         (*self.known.get(id)?).filter(|index| *index >= self.covers[0].index)
@@ -100,12 +118,16 @@ impl Feed {
             (listing.certified_set()).map_or(size_of::<Listing>(), CertifiedSet::weight)
         };
         self.listing_bytes += weight(&listed.listing);
+        if let Some(set) = listed.listing.certified_set() {
+            self.newest[place_of(set)] = self.dropped + self.listings.len();
+        }
         self.listings.push_back((index, listed.listing));
         while let Some((_, oldest)) = self
             .listings
             .pop_front_if(|_| self.listing_bytes > MAX_CERTIFIED_SET_BYTES)
         {
             self.listing_bytes -= weight(&oldest);
+            self.dropped += 1;
         }
     }
 

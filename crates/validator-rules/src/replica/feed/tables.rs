@@ -106,3 +106,37 @@ fn a_long_list_is_unlisted_at_once_and_forgotten_a_block_at_a_time() {
     (0..2).for_each(|_| feed.forget_unlisted());
     assert_eq!(known(&feed), 2);
 }
+
+#[test]
+fn only_the_very_listing_of_an_entry_that_is_still_listed_passes_for_just_listed() {
+    use lantern_protocol::{CertifiedSet, Digest, Header, Leaves, Listing};
+    let listing = |issued, leaves_out: bool| {
+        let header = Header {
+            issued,
+            leaves: 1,
+            committee: 0,
+            root: Digest::default(),
+            signatures_hash: Digest::default(),
+        };
+        let mut left_out = Leaves::all(&header);
+        if !leaves_out {
+            left_out.remove(0);
+        }
+        Listing::CertifiedSet(CertifiedSet { header, left_out })
+    };
+    let mut feed = super::Feed::new(Hasher::with_seeds(1, 2, 3, 4), LogIndex(0), 0);
+    assert!(!feed.has_just_listed(&listing(1, false)));
+    feed.push(super::Listed {
+        index: LogIndex(0),
+        id: listing(1, false).id(),
+        listing: listing(1, false),
+        batch_record: None,
+    });
+    let asked = [listing(1, false), listing(1, true), listing(2, false)];
+    let answers = asked.each_ref().map(|one| feed.has_just_listed(one));
+    assert_eq!(answers, [true, false, false]);
+
+    feed.cover(LogIndex(1), 1);
+    feed.on_pruned(LogIndex(1));
+    assert!(!feed.has_just_listed(&asked[0]));
+}
