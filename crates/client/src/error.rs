@@ -21,6 +21,15 @@ pub struct Hint {
 impl Hint {
     /// Stands for the gateway when the reason is the wallet's own.
     pub const WALLET: &str = "the wallet";
+
+    /// A reason of the wallet's own.
+    pub(crate) fn own(detail: impl fmt::Display) -> Self {
+        Self {
+            gateway: Self::WALLET.into(),
+            code: None,
+            detail: detail.to_string(),
+        }
+    }
 }
 
 impl fmt::Display for Hint {
@@ -182,6 +191,19 @@ pub enum Error {
     DepthCostsMore { price: String },
     #[error("the key `{0}` already names a different payment; nothing was signed")]
     KeyReused(String),
+    #[error("screening has refused the payment `{0}`; nothing was signed")]
+    Refused(String),
+    #[error("the screening hook failed, so it let nothing through: {0}")]
+    Screen(crate::ScreenError),
+    #[error("the keyring has {opened} accounts, numbered from 0, so open account {account} first")]
+    NotOpened { account: u32, opened: u32 },
+    #[error("one keyring holds at most {0} accounts")]
+    TooManyAccounts(u32),
+    #[error(
+        "this cursor is from another folder, or from before this one was restored. Start again with none, and skip \
+         the deposits whose transfers you hold already"
+    )]
+    ForeignCursor,
     #[error("`{0}` is not a gateway's URL, such as https://gateway.example")]
     Url(String),
     #[error("cannot use the token for {0}: {1}")]
@@ -234,6 +256,8 @@ pub enum Error {
         "{0} is the outbox of another key, {1}; give this key a folder of its own, and keep that file"
     )]
     ForeignOutbox(PathBuf, Address),
+    #[error("a keyring has {0} open already; close that, or give this one a folder of its own")]
+    InUse(PathBuf),
     #[error("cannot use {0}: {1}")]
     File(PathBuf, io::Error),
     #[error("cannot use the wallet's outbox: {0}")]
@@ -340,7 +364,12 @@ impl Error {
             | Self::FeedSize(_)
             | Self::NoIndexer
             | Self::Account(_)
+            | Self::NotOpened { .. }
+            | Self::TooManyAccounts(_)
             | Self::Phrase(_) => "invalid",
+            Self::Refused(_) => "refused",
+            Self::Screen(_) => "screen_failed",
+            Self::ForeignCursor => "foreign_cursor",
             Self::NoRoomForFeed(_) => "too_large",
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::RecipientUnopened { .. } => "recipient_unopened",
@@ -356,6 +385,7 @@ impl Error {
             | Self::Unexpanded(_)
             | Self::Damaged(_)
             | Self::ForeignOutbox(..)
+            | Self::InUse(_)
             | Self::File(..)
             | Self::Outbox(_) => "wallet",
         }

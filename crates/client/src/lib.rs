@@ -2,10 +2,12 @@
 //!
 //! A [`Client`] talks to gateways, and believes only what they prove. A [`Wallet`] adds a key and a
 //! durable outbox, so that it never signs twice for one slot. `docs/wallets.md` is the guide.
+//! A [`Keyring`] does the same for millions of accounts: see `docs/many-accounts.md`.
 
 mod amount;
 mod client;
 mod error;
+mod keyring;
 mod link;
 mod stake;
 mod unpaid;
@@ -19,6 +21,7 @@ pub use client::{
     UndecidedList, gateway_rank,
 };
 pub use error::{Error, Hint};
+pub use keyring::{Deposit, Deposited, Deposits, Keyring, ScreenError, Screened};
 pub use lantern_short as short;
 pub use lantern_wallet_rules::names_nothing;
 pub use lantern_wallet_rules::{Condition, Hold};

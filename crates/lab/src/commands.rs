@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod bench;
 pub mod floor;
+pub mod keyring;
 pub mod liar;
 pub mod load;
 pub mod merchant;

@@ -149,6 +149,11 @@ impl Indexer {
         Ok(indexer)
     }
 
+    /// Where it listens.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
     /// Has it come back from the kill as `binary`, if one is given.
     pub fn upgrading_to(mut self, binary: Option<&Path>) -> Self {
         self.upgrade_to = binary.map(Path::to_owned);

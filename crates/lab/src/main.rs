@@ -57,6 +57,8 @@ enum Command {
     Merchant(commands::merchant::Args),
     /// Ask for withdrawals while the service and its database fail, and check that each was paid once.
     Treasury(commands::treasury::Args),
+    /// Open many accounts in one keyring, pay from them through a kill, and check each payment and deposit.
+    Keyring(commands::keyring::Args),
     /// Pay many subscribers of the SDK, and time each payment until its merchant has verified it.
     Subscribers(commands::subscribers::Args),
     /// A bench with an indexer beside it: kill that once, time it, and check that it holds each payment once.
@@ -92,6 +94,8 @@ enum Command {
     #[command(hide = true)]
     Liar(commands::liar::Args),
     #[command(hide = true)]
+    Backend(commands::keyring::Backend),
+    #[command(hide = true)]
     Tether(testnet::Tether),
 }
 
@@ -110,6 +114,8 @@ fn main() -> Result<ExitCode> {
         Command::Solo(args) => until_stopped(commands::solo::run(*args, json)),
         Command::Merchant(args) => until_stopped(args.run()),
         Command::Treasury(args) => until_stopped(args.run()),
+        Command::Keyring(args) => until_stopped(args.run(json)),
+        Command::Backend(args) => until_stopped(args.run()),
         Command::Subscribers(args) => until_stopped(args.run()),
         Command::History(args) => until_stopped(history::run(*args, json)),
         Command::Sim(args) => commands::sim::run(args, json),

@@ -33,3 +33,13 @@ fn every_subscriber_verifies_its_payments_and_the_balances_add_up() {
     let result = succeed(folder.path(), line);
     assert_eq!((&result["due"], &result["unseen"]), (&40.into(), &0.into()));
 }
+
+#[test]
+fn a_keyring_pays_once_and_sees_each_deposit_once_across_a_kill_that_restores_it() {
+    let _alone = alone();
+    let folder = tempdir().unwrap();
+    let line = "keyring --wallets 100 --accounts 300 --rate 200 --seconds 3 --restore --out out";
+    let result = succeed(folder.path(), line);
+    assert_eq!(result["violations"], serde_json::json!([]));
+    assert_eq!(result["confirmed"], 600);
+}

@@ -3,6 +3,7 @@
 
 mod client;
 mod errors;
+mod keyring;
 mod values;
 mod waiting;
 mod wallet;
@@ -12,7 +13,11 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::{Client, Feed, Network},
-        values::{Balance, Cancellation, Hold, Paid, PaymentLink, Receipt, Sent, Transfer},
+        keyring::{Deposits, Keyring},
+        values::{
+            Balance, Cancellation, Deposit, Deposited, Hold, Paid, PaymentLink, Receipt, Screened,
+            Sent, Transfer,
+        },
         wallet::{Wallet, address_of, create_wallet, generate_phrase},
     };
 

@@ -7,6 +7,7 @@ use lantern_client::{self as client, Fate};
 use lantern_protocol::{self as protocol, Verified};
 use pyo3::prelude::*;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A function that makes a value again, and its argument.
 type Reduced<'py> = PyResult<(Bound<'py, PyAny>, (String,))>;
@@ -49,6 +50,9 @@ record! { Sent { id: Option<String>, transfer: Transfer, fate: String, time: u64
 record! { Hold { amount: u128, claims: Vec<Transfer> } }
 record! { Cancellation { cancelled: bool, receipt: Option<Receipt> } }
 record! { Paid { receipts: Vec<Receipt>, cursor: String, gap: bool, missing: u128 } }
+record! { Deposit { account: u32, from_account: Option<u32>, transfer: Transfer } }
+record! { Deposited { deposits: Vec<Deposit>, cursor: String, missing: BTreeMap<u32, u128> } }
+record! { Screened { kind: String, id: String, account: u32, sender: String, recipient: String, amount: u64, reference: String } }
 record! {
     PaymentLink {
         recipient: String,
@@ -188,6 +192,53 @@ impl From<client::PaymentLink> for PaymentLink {
             label: link.label,
             expires: link.expires,
             claimed_shop: link.shop.map(|shop| shop.origin),
+        }
+    }
+}
+
+impl From<&client::Deposit> for Deposit {
+    fn from(deposit: &client::Deposit) -> Self {
+        Self {
+            account: deposit.account,
+            from_account: deposit.from_account,
+            transfer: (&deposit.transfer).into(),
+        }
+    }
+}
+
+impl From<client::Deposited> for Deposited {
+    fn from(page: client::Deposited) -> Self {
+        Self {
+            deposits: page.deposits.iter().map(Deposit::from).collect(),
+            cursor: page.cursor,
+            missing: page.missing,
+        }
+    }
+}
+
+impl From<&client::Screened> for Screened {
+    fn from(asked: &client::Screened) -> Self {
+        let (kind, id, account, transfer) = match asked {
+            client::Screened::Payout {
+                account,
+                id,
+                transfer,
+            } => ("payout", id.clone(), *account, transfer),
+            client::Screened::Deposit(it) => (
+                "deposit",
+                it.transfer.id().to_string(),
+                it.account,
+                &it.transfer,
+            ),
+        };
+        Self {
+            kind: kind.into(),
+            id,
+            account,
+            sender: transfer.sender.to_string(),
+            recipient: transfer.recipient.to_string(),
+            amount: transfer.amount,
+            reference: transfer.reference.to_string(),
         }
     }
 }

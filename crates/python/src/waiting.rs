@@ -2,7 +2,11 @@
 
 use crate::errors::invalid;
 use pyo3::{exceptions::PyRuntimeError, prelude::*};
-use std::{process, sync::OnceLock, time::Duration};
+use std::{
+    process,
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 use tokio::{runtime::Runtime, time::timeout};
 
 /// Python runs a signal's handler only when asked to, so a wait comes up this often.
@@ -10,14 +14,31 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs `work` to its end. If a signal's handler raises, `work` is dropped, which a wallet survives as it does a crash.
 pub fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> PyResult<T> {
+    wait_showing(py, work, || Ok(()))
+}
+
+/// The same, and calls `show` every two seconds.
+pub fn wait_showing<T: Send>(
+    py: Python<'_>,
+    work: impl Future<Output = T> + Send,
+    show: impl Fn() -> PyResult<()>,
+) -> PyResult<T> {
     let runtime = runtime()?;
-    let mut work = Box::pin(work);
+    let (mut work, mut shown) = (Box::pin(work), Instant::now());
+    let mut come_up = || {
+        py.check_signals()?;
+        if shown.elapsed().as_secs() < 2 {
+            return Ok(());
+        }
+        shown = Instant::now();
+        show()
+    };
     loop {
         let turn = async { timeout(SIGNAL_INTERVAL, &mut work).await };
         if let Ok(outcome) = py.detach(|| runtime.block_on(turn)) {
             return Ok(outcome);
         }
-        if let Err(interrupt) = py.check_signals() {
+        if let Err(interrupt) = come_up() {
             let _context = runtime.enter();
             drop(work);
             return Err(interrupt);

@@ -43,11 +43,26 @@ pub fn create_wallet(
 
 /// A `lantern_pay.Payment`.
 #[derive(FromPyObject)]
-struct Asked {
-    id: String,
-    recipient: String,
-    amount: u64,
-    reference: Option<String>,
+pub struct Asked {
+    pub id: String,
+    pub recipient: String,
+    pub amount: u64,
+    pub reference: Option<String>,
+}
+
+impl Asked {
+    pub fn parse(self) -> PyResult<Payment> {
+        if self.id.is_empty() {
+            return Err(invalid("this payment needs an `id`"));
+        }
+        let reference = self.reference.map(|it| parse("reference", &it));
+        Ok(Payment {
+            recipient: parse("recipient", &self.recipient)?,
+            amount: self.amount,
+            reference: reference.transpose()?.unwrap_or_default(),
+            key: Some(self.id),
+        })
+    }
 }
 
 #[pyclass(module = "lantern_pay", frozen)]
@@ -237,17 +252,7 @@ impl Wallet {
 
 impl Wallet {
     fn payment(&self, asked: Asked) -> PyResult<Payment> {
-        if asked.id.is_empty() {
-            return Err(invalid("this payment needs an `id`"));
-        }
-        let reference = asked.reference.map(|it| parse("reference", &it));
-        let payment = Payment {
-            recipient: parse("recipient", &asked.recipient)?,
-            amount: asked.amount,
-            reference: reference.transpose()?.unwrap_or_default(),
-            key: Some(asked.id),
-        };
-        Ok(payment.stamped(self.0.address()))
+        Ok(asked.parse()?.stamped(self.0.address()))
     }
 
     fn pay_one(&self, py: Python<'_>, payment: Payment) -> PyResult<Receipt> {

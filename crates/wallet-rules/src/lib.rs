@@ -18,6 +18,7 @@ mod paid;
 mod route;
 mod row;
 mod thaw;
+mod turn;
 
 pub use call_off::{CALL_OFF, CallOff, Sending, Till, call_off_of, calls_off};
 pub use closed::{Closed, Hold, REFUND, Standing};
@@ -31,6 +32,7 @@ pub use paid::{
 pub use route::{Choices, Move, Route, Setback};
 pub use row::{Row, slots_used};
 pub use thaw::{Step, Wish};
+pub use turn::{Books, Turn};
 
 use lantern_protocol::{Account, Address};
 use std::time::Duration;

@@ -10,13 +10,18 @@ use super::{
 };
 use crate::Error;
 use lantern_protocol::{
-    Address, Balance, Bundle, Network, Receipt, Slot, Transfer, TransferId, Verified, Verify as _,
+    Address, Balance, Bundle, Entry, InclusionBuilder, Invalid, Network, Receipt, Slot, Transfer,
+    TransferId, Verified, Verify as _,
     api::Code,
-    history::{DEFAULT_LIMIT, IndexerStatus, Opening, Page, Record, Search, Volume, VolumeQuery},
+    decode,
+    history::{
+        DEFAULT_LIMIT, Entries, IndexerStatus, Opening, Page, Record, Search, Volume, VolumeQuery,
+    },
 };
 use reqwest::StatusCode;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{collections::HashMap, sync::Arc, time::Duration};
+use tokio::task::spawn_blocking;
 
 /// How long one indexer may take before the next is asked as well. It is long, since a cursor means nothing to
 /// another indexer, which starts the search again.
@@ -192,6 +197,35 @@ impl History {
         self.ask(attempt).await
     }
 
+    /// Reads a stretch of the whole network's transfers, `after` one of the first indexer's positions. Returns the receipts of
+    /// those that are `wanted`, and where to go on from.
+    pub(crate) async fn sift(
+        &self,
+        after: u64,
+        wanted: impl Fn(&Transfer) -> bool + Send + 'static,
+    ) -> Result<(Vec<Verified<Bundle>>, u64), Error> {
+        let (indexer, network) = (&self.0.gateways[0], self.0.network.clone());
+        let lied = |invalid| Error::NoHistory(indexer.lied(invalid).hint);
+        let bytes = self.entries(after).await?;
+        let decoded = spawn_blocking(move || decode::<Entries>(&bytes)).await;
+        let Entries { entries, after } = decoded.expect("decoding does not panic").map_err(lied)?;
+
+        let committees = entries.iter().map(|entry| match entry {
+            Entry::Batch(_, certificate) => certificate.header.committee,
+            Entry::Receipt(run) => run.receipt().certificate.header.committee,
+        });
+        let learnt = indexer.learn_of(committees.max().unwrap_or(0)).await;
+        learnt.map_err(|miss| Error::NoHistory(miss.hint))?;
+        let sifted = spawn_blocking(move || {
+            let entries = entries.iter();
+            let entries = entries.filter(|entry| entry.transfers().iter().any(&wanted));
+            let bundles = entries.map(|entry| receipts_in(&network, entry, &wanted));
+            bundles.filter_map(Result::transpose).collect()
+        });
+        let bundles: Result<_, _> = sifted.await.expect("verifying does not panic");
+        Ok((bundles.map_err(lied)?, after))
+    }
+
     async fn ask<T, F: Future<Output = Result<T, Miss>>>(
         &self,
         attempt: impl Fn(Gateway) -> F,
@@ -202,6 +236,29 @@ impl History {
             _ => Error::NoHistory(hint),
         })
     }
+}
+
+/// The receipts of those transfers that `entry` certifies and that are `wanted`, if there are any.
+fn receipts_in(
+    network: &Network,
+    entry: &Entry,
+    wanted: impl Fn(&Transfer) -> bool,
+) -> Result<Option<Verified<Bundle>>, Invalid> {
+    entry.verify(network)?;
+    let bundle = match entry {
+        Entry::Receipt(run) => run.receipt().bundle(wanted),
+        Entry::Batch(batch, certificate) => {
+            let builder = InclusionBuilder::new(batch);
+            let leaves = entry.certified(network).into_iter().flatten();
+            let leaves = leaves.filter(|&leaf| wanted(&batch.transfers()[leaf]));
+            Some(Bundle {
+                inclusions: leaves.map(|leaf| builder.inclusion(leaf)).collect(),
+                certificate: certificate.clone(),
+            })
+        }
+    };
+    let bundle = bundle.filter(|bundle| !bundle.inclusions.is_empty());
+    bundle.map(|bundle| bundle.verified(network)).transpose()
 }
 
 async fn query<T: DeserializeOwned>(

@@ -44,8 +44,7 @@ impl Phrase {
         if account >= HARDENED {
             return Err(Error::Account(account));
         }
-        let secret = slip10(&*self.seed(""), &[PURPOSE, COIN, account]);
-        Ok(SecretKey::from_seed(&secret))
+        Ok(Branch::of(self).key(account))
     }
 
     /// Whether this is one of the phrases that tutorials use, such as "abandon abandon ... about".
@@ -62,18 +61,49 @@ impl fmt::Debug for Phrase {
     }
 }
 
+/// The node from which all of a phrase's accounts hang. With it a key takes one hash, where the phrase takes 2,048.
+pub(crate) struct Branch(Node);
+
+impl Branch {
+    pub fn of(phrase: &Phrase) -> Self {
+        Self(node(&*phrase.seed(""), &[PURPOSE, COIN]))
+    }
+
+    /// As [`Phrase::key`], for a number that is known to be in range.
+    pub fn key(&self, account: u32) -> SecretKey {
+        SecretKey::from_seed(&secret(&child(&self.0, account)))
+    }
+
+    /// A tag on `parts` that only the phrase can make.
+    pub fn seal(&self, parts: &[&[u8]]) -> [u8; 64] {
+        *hmac(&*self.0, parts)
+    }
+}
+
+/// A secret, and then its chain code.
+type Node = Zeroizing<[u8; 64]>;
+
 /// The Ed25519 secret that SLIP-10 derives from `seed` along `path`. Every step is hardened.
 pub fn slip10(seed: &[u8], path: &[u32]) -> Zeroizing<[u8; 32]> {
-    let step = |key: &[u8], parts: &[&[u8]]| {
-        let mut mac = Hmac::<Sha512>::new_from_slice(key).expect("HMAC takes a key of any length");
-        parts.iter().for_each(|part| mac.update(part));
-        Zeroizing::new(<[u8; 64]>::from(mac.finalize().into_bytes()))
-    };
-    let node = path
-        .iter()
-        .fold(step(b"ed25519 seed", &[seed]), |node, index| {
-            let (secret, chain) = node.split_at(32);
-            step(chain, &[&[0], secret, &(index | HARDENED).to_be_bytes()])
-        });
+    secret(&node(seed, path))
+}
+
+fn node(seed: &[u8], path: &[u32]) -> Node {
+    let root = hmac(b"ed25519 seed", &[seed]);
+    path.iter().fold(root, |node, &index| child(&node, index))
+}
+
+fn child(node: &Node, index: u32) -> Node {
+    let (secret, chain) = node.split_at(32);
+    hmac(chain, &[&[0], secret, &(index | HARDENED).to_be_bytes()])
+}
+
+fn secret(node: &Node) -> Zeroizing<[u8; 32]> {
     Zeroizing::new(*node.first_chunk().expect("a node starts with its secret"))
+}
+
+fn hmac(key: &[u8], parts: &[&[u8]]) -> Node {
+    let mut mac = Hmac::<Sha512>::new_from_slice(key).expect("HMAC takes a key of any length");
+    parts.iter().for_each(|part| mac.update(part));
+    Zeroizing::new(mac.finalize().into_bytes().into())
 }

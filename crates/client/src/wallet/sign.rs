@@ -281,7 +281,7 @@ impl Wallet {
 }
 
 impl Payment {
-    pub(super) fn transfer(&self, sender: Address, sequence: u64) -> Transfer {
+    pub(crate) fn transfer(&self, sender: Address, sequence: u64) -> Transfer {
         Transfer {
             sender,
             sequence,

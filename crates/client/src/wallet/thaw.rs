@@ -10,7 +10,7 @@ use super::{
     pending::unfinished,
 };
 use crate::{
-    Error, Hint, Rows,
+    Client, Error, Hint, Rows,
     client::{OnContest, before},
     format_money,
 };
@@ -353,13 +353,19 @@ impl Wallet {
 
     /// Why a payment in a closed lane is pending.
     pub fn held_error(&self, transfer: &Transfer) -> Error {
+        self.client.held_error(transfer)
+    }
+}
+
+impl Client {
+    pub(crate) fn held_error(&self, transfer: &Transfer) -> Error {
         Error::Pending(Hint {
             gateway: Hint::WALLET.into(),
             code: Some(Code::Conflict),
             detail: format!(
                 "the payment of {} to {} met another from the same key, and is held in a closed lane. You can \
                  spend the rest",
-                format_money(transfer.amount, self.client.network()),
+                format_money(transfer.amount, self.network()),
                 transfer.recipient
             ),
         })

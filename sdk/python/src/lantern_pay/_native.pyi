@@ -1,19 +1,25 @@
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from os import PathLike
 from typing import Literal, Self, final
 
+from .errors import LanternError
 from .payment import Payment
 
 __all__ = [
     "Balance",
     "Cancellation",
     "Client",
+    "Deposit",
+    "Deposited",
+    "Deposits",
     "Feed",
     "Hold",
+    "Keyring",
     "Network",
     "Paid",
     "PaymentLink",
     "Receipt",
+    "Screened",
     "Sent",
     "Transfer",
     "Wallet",
@@ -141,6 +147,103 @@ class Wallet:
         """This wallet. Every wallet pays a frozen recipient, who can thaw."""
     def not_paid_before(self) -> Wallet:
         """This wallet, for payments that raised `Unsure`, once you have checked that no other copy paid them."""
+
+@final
+class Keyring:
+    """All the accounts of the phrase that `create_wallet` put in `folder`, numbered from 0. Threads may share it.
+
+    `screen` says whether to allow each payout and deposit. `progress` is told every two seconds what a long call is
+    doing, how much is done, and of how much. Without one, that goes to standard error.
+    """
+
+    def __new__(
+        cls,
+        folder: str | PathLike[str],
+        client: Client,
+        *,
+        passphrase: str | None = None,
+        screen: Callable[[Screened], bool] | None = None,
+        progress: Callable[[str, int, int], object] | None = None,
+    ) -> Self: ...
+    @property
+    def opened(self) -> int:
+        """How many accounts it has opened."""
+    def open_accounts(self, count: int) -> None:
+        """Derives and follows the accounts numbered below `count`. It moves no money, and is safe to repeat."""
+    def address(self, account: int) -> str: ...
+    def addresses(self, start: int = 0, stop: int | None = None) -> list[str]: ...
+    def account_of(self, address: str) -> int | None: ...
+    def balances(self, start: int = 0, stop: int | None = None) -> list[Balance]: ...
+    def pay(self, account: int, recipient: str, amount: int, *, id: str, reference: str | None = None) -> Transfer:
+        """Pays once for each `id`, and returns when the receipt is verified and stored."""
+    def pay_all(self, payments: Sequence[tuple[int, Payment]]) -> list[Transfer | LanternError]:
+        """Pays each from its account, and answers each with its transfer or its own error."""
+    def find(self, id: str) -> Sent | None:
+        """What this folder holds for `id`. Only `pay` looks for what another folder has paid."""
+    def finish(self) -> int:
+        """Sees every pending transfer decided, and returns how many accounts had one."""
+    def receipt(self, transfer: Transfer) -> Receipt | None:
+        """The stored receipt of a payment or a deposit."""
+    def deposits(self, cursor: str | None = None) -> Deposits:
+        """The deposits to all its accounts after `cursor`, or else all that there have ever been."""
+    def held(self) -> list[Deposit]:
+        """The deposits that `screen` has kept out of the stream."""
+    def release(self, deposit: Deposit) -> bool:
+        """Lets a held deposit into the stream, and says whether it was held."""
+    def not_paid_before(self) -> Keyring:
+        """This keyring, for payments that raised `Unsure`, once you have checked that no other copy paid them."""
+    def close(self) -> None:
+        """Lets go of the folder."""
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *_details: object) -> None: ...
+
+@final
+class Deposits:
+    """A keyring's stream. It raises `Unanswered` while no indexer answers, and may then be read again."""
+
+    def __iter__(self) -> Self: ...
+    def __next__(self) -> Deposited: ...
+    def poll(self, timeout: float) -> Deposited | None:
+        """The next stretch, or `None` after `timeout` seconds."""
+
+@final
+class Deposited:
+    @property
+    def deposits(self) -> list[Deposit]: ...
+    @property
+    def cursor(self) -> str:
+        """Where to resume. Store it in one transaction with the deposits."""
+    @property
+    def missing(self) -> dict[int, int]:
+        """The accounts that a quorum proves were paid more than any indexer has shown, and by how much."""
+
+@final
+class Deposit:
+    @property
+    def account(self) -> int: ...
+    @property
+    def from_account(self) -> int | None:
+        """The account that paid, if that is the keyring's too."""
+    @property
+    def transfer(self) -> Transfer: ...
+
+@final
+class Screened:
+    @property
+    def kind(self) -> Literal["payout", "deposit"]: ...
+    @property
+    def id(self) -> str:
+        """A payout's id, or that of a deposit's transfer."""
+    @property
+    def account(self) -> int: ...
+    @property
+    def sender(self) -> str: ...
+    @property
+    def recipient(self) -> str: ...
+    @property
+    def amount(self) -> int: ...
+    @property
+    def reference(self) -> str: ...
 
 @final
 class Transfer:

@@ -49,6 +49,14 @@ class IdReused(LanternError):
     """The id already names a different payment."""
 
 
+class Refused(LanternError):
+    """A keyring's screening hook did not allow it."""
+
+
+class ForeignCursor(LanternError):
+    """The cursor does not fit this keyring's deposits, as after a restore. Start again with none."""
+
+
 class Invalid(LanternError, ValueError):
     """An argument, a link, a receipt or a webhook is malformed, forged or unusable."""
 
@@ -81,6 +89,8 @@ _CODES: dict[type[LanternError], set[str]] = {
     Unsure: {"unsure"},
     InsufficientFunds: {"insufficient_funds"},
     IdReused: {"key_reused"},
+    Refused: {"refused"},
+    ForeignCursor: {"foreign_cursor"},
     Invalid: {"invalid", "unspendable", "recipient_unopened", "bad_link", "bad_receipt", "bad_webhook"},
     WalletError: {"wallet", "passphrase", "test_key"},
 }

@@ -1,0 +1,355 @@
+//! Keyrings among real validators, with old folders, twins and an indexer that leaves things out.
+
+mod harness;
+
+use harness::{Net, PATIENCE, Server::*, votes::votes_for};
+use lantern_client::{
+    Client, Deposit, Deposits, Error, Fate, KeyFile, Keyring, Payment, Phrase, Screened, Wallet,
+};
+use lantern_protocol::{Address, Reference, Verify as _};
+use std::{collections::BTreeSet, process::Command, time::Duration};
+use tokio::time::timeout;
+
+const OPTIONS: &str = "--reserve 0.10 --indexer";
+const FUNDS: u64 = 1_000;
+
+struct Exchange {
+    net: Net,
+    phrase: Phrase,
+    bob: Address,
+}
+
+impl Exchange {
+    fn start() -> Self {
+        let net = Net::start(OPTIONS);
+        let (phrase, bob) = (Phrase::generate(), net.address("bob"));
+        Self { net, phrase, bob }
+    }
+
+    fn client(&self) -> Client {
+        let indexers = &self.net.folder.peers.indexers;
+        self.net.client().with_indexers(indexers).unwrap()
+    }
+
+    async fn open_with(&self, folder: &str, client: Client, count: u32) -> Keyring {
+        _ = KeyFile::create(&self.net.path(folder), &self.phrase, 0, None);
+        let keyring = Keyring::open(&self.net.path(folder), client, None).unwrap();
+        keyring.open_accounts(count, |_| ()).await.unwrap();
+        keyring
+    }
+
+    async fn open(&self, folder: &str, count: u32) -> Keyring {
+        self.open_with(folder, self.client(), count).await
+    }
+
+    async fn fund(&self, accounts: std::ops::Range<u32>) {
+        let alice = Wallet::open(&self.net.path("localnet/wallets/alice"), self.client());
+        let payments = Vec::from_iter(accounts.map(|account| Payment {
+            recipient: self.phrase.key(account).unwrap().address(),
+            amount: FUNDS,
+            ..Payment::default()
+        }));
+        alice.unwrap().pay_all(&payments, |_| ()).await.unwrap();
+    }
+
+    fn to_bob(&self, id: impl ToString, amount: u64) -> Payment {
+        Payment {
+            recipient: self.bob,
+            amount,
+            key: Some(id.to_string()),
+            ..Payment::default()
+        }
+    }
+
+    fn bob_got(&self) -> u64 {
+        self.net.balance(self.bob) - 100_000
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        let paths = [from, to].map(|name| self.net.path(name));
+        assert!(
+            Command::new("cp")
+                .arg("-r")
+                .args(paths)
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+}
+
+/// The next `count` deposits, and the cursor after them.
+async fn take(deposits: &mut Deposits, count: usize) -> (Vec<Deposit>, String) {
+    let mut all = Vec::new();
+    loop {
+        let page = match timeout(PATIENCE, deposits.next()).await.unwrap() {
+            Err(Error::NoHistory(_)) => continue,
+            page => page.unwrap(),
+        };
+        all.extend(page.deposits);
+        if all.len() >= count {
+            assert_eq!(all.len(), count);
+            return (all, page.cursor);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_is_paid_once_from_an_old_folder_a_new_one_and_a_wallet() {
+    let it = Exchange::start();
+    it.open("first", 4).await.close().await;
+    it.copy("first", "old");
+    it.fund(0..4).await;
+    // Account 0 has more than are fetched one by one.
+    let list = Vec::from_iter((0..40u32).map(|row| (row.saturating_sub(36), it.to_bob(row, 10))));
+    let first = it.open("first", 4).await;
+    let paid = first.pay_all(list.clone(), |_| ()).await;
+    let paid = Vec::from_iter(paid.into_iter().map(Result::unwrap));
+    let receipt = first.receipt(paid[7].slot()).await.unwrap().unwrap();
+    assert_eq!(
+        *receipt.verified(it.net.network()).unwrap().transfer(),
+        paid[7]
+    );
+    let twice = Keyring::open(&it.net.path("first"), it.client(), None);
+    assert!(matches!(twice, Err(Error::InUse(_))));
+
+    for folder in ["first-again", "old"] {
+        // A hook must not be asked about what is paid.
+        let keyring = it.open(folder, 4).await.with_screen(|_| Ok(false));
+        let again = keyring.pay_all(list.clone(), |_| ()).await;
+        assert_eq!(Vec::from_iter(again.into_iter().map(Result::unwrap)), paid);
+        for (account, amount) in [(0, 11), (1, 10)] {
+            let changed = keyring.pay(account, it.to_bob(0, amount)).await;
+            assert!(matches!(changed, Err(Error::KeyReused(_))), "{changed:?}");
+        }
+    }
+    KeyFile::create(&it.net.path("wallet"), &it.phrase, 3, None).unwrap();
+    let wallet = Wallet::open(&it.net.path("wallet"), it.client()).unwrap();
+    let stamped = |id| it.to_bob(id, 10).stamped(wallet.address());
+    assert_eq!(*wallet.pay(stamped(39)).await.unwrap().transfer(), paid[39]);
+    let by_wallet = wallet.not_paid_before().pay(stamped(40)).await.unwrap();
+    assert_eq!(
+        first.pay(3, it.to_bob(40, 10)).await.unwrap(),
+        *by_wallet.transfer()
+    );
+    assert_eq!(it.bob_got(), 410);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn twins_that_pay_one_list_in_opposite_orders_pay_no_row_twice() {
+    let it = Exchange::start();
+    it.fund(0..8).await;
+    let list = Vec::from_iter((0..32).map(|row| (row % 8, it.to_bob(row, 10))));
+    let (one, other) = (it.open("one", 8).await, it.open("other", 8).await);
+    let reversed = list.iter().rev().cloned().collect();
+    let (ours, theirs) = tokio::join!(one.pay_all(list, |_| ()), other.pay_all(reversed, |_| ()));
+
+    // A contest may leave a payment held, and later ones unsure.
+    let mut slots = BTreeSet::new();
+    for (ours, theirs) in ours.iter().zip(theirs.iter().rev()) {
+        let paid = BTreeSet::from_iter([ours, theirs].into_iter().flatten().map(|it| it.slot()));
+        assert!(paid.len() <= 1, "{ours:?} {theirs:?}");
+        slots.extend(paid);
+        for error in [ours, theirs]
+            .into_iter()
+            .filter_map(|it| it.as_ref().err())
+        {
+            assert!(["pending", "unsure"].contains(&error.code()), "{error}");
+        }
+    }
+    assert!((slots.len() as u64 * 10..=320).contains(&it.bob_got()));
+    assert!(!slots.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_account_thaws_and_is_unsure_while_its_closed_lane_could_pay() {
+    let mut it = Exchange::start();
+    it.fund(0..1).await;
+    let keyring = it.open("keyring", 1).await;
+    let key = it.phrase.key(0).unwrap();
+    let rival = |amount| {
+        let transfer = it.net.sign("alice", 0, it.bob, amount).transfer;
+        let sender = key.address();
+        lantern_protocol::Transfer { sender, ..transfer }.sign(it.net.network(), &key)
+    };
+    let rivals = [rival(100), rival(50)];
+    // Every validator has settled the funds. No two are then up at once, so none passes its rival on.
+    for id in 0..4 {
+        let unfunded = it.net.sign("alice", 1, it.bob, 1);
+        while !votes_for(&it.net, id, unfunded).await {}
+    }
+    it.net.kill(Validator(3));
+    [0, 2].into_iter().for_each(|id| it.net.kill(Validator(id)));
+    assert!(votes_for(&it.net, 1, rivals[1]).await);
+    it.net.kill(Validator(1));
+    [0, 2, 3]
+        .into_iter()
+        .for_each(|id| it.net.launch(Validator(id)));
+    let unfunded = it.net.sign("bob", 0, it.bob, 1_000_000);
+    harness::votes::votes_on(&it.net, [0, 2], unfunded).await;
+    it.net.kill(Validator(3));
+    harness::votes::votes_on(&it.net, [0, 2], rivals[0]).await;
+    it.net.launch(Validator(1));
+
+    let large = keyring.pay(0, it.to_bob("large", 300)).await;
+    let Err(Error::Pending(_)) = &large else {
+        // Its own transfer reached no validator, and so is void.
+        assert_eq!(large.unwrap().lane().number, 1);
+        let small = keyring.pay(0, it.to_bob("small", 20)).await;
+        assert!(matches!(small, Err(Error::MayBeHeld(0))), "{small:?}");
+        let small = keyring
+            .not_paid_before()
+            .pay(0, it.to_bob("small", 20))
+            .await;
+        assert_eq!((small.unwrap().lane().number, it.bob_got()), (1, 320));
+        return;
+    };
+    assert_eq!(
+        keyring.find("large").await.unwrap().unwrap().fate,
+        Fate::Pending
+    );
+    let small = keyring.pay(0, it.to_bob("small", 20)).await;
+    assert!(matches!(small, Err(Error::MayBeHeld(0))), "{small:?}");
+    let small = keyring
+        .not_paid_before()
+        .pay(0, it.to_bob("small", 20))
+        .await;
+    assert_eq!((small.unwrap().lane().number, it.bob_got()), (1, 20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_cannot_be_paid_is_not_signed_and_an_order_from_elsewhere_is_unsure() {
+    let it = Exchange::start();
+    it.fund(0..1).await;
+    let keyring = it.open("keyring", 2).await;
+    let unopened = Payment {
+        recipient: keyring.address(1).unwrap(),
+        ..it.to_bob("a", 9)
+    };
+    let nobodys = Payment {
+        recipient: it.bob.lane(0).stake_address(),
+        ..it.to_bob("a", 10)
+    };
+    for (account, payment, code) in [
+        (0, it.to_bob("a", FUNDS - 9), "insufficient_funds"),
+        (1, it.to_bob("a", 10), "insufficient_funds"),
+        (2, it.to_bob("a", 10), "invalid"),
+        (0, it.to_bob("a", 0), "invalid"),
+        (0, it.to_bob(" ", 10), "invalid"),
+        (0, unopened, "recipient_unopened"),
+        (0, nobodys, "unspendable"),
+    ] {
+        assert_eq!(
+            keyring.pay(account, payment).await.unwrap_err().code(),
+            code
+        );
+    }
+    assert_eq!(keyring.find("a").await.unwrap(), None);
+
+    let order = |id| Payment {
+        reference: Reference([7; 16]),
+        ..it.to_bob(id, 10)
+    };
+    keyring.pay(0, order("a")).await.unwrap();
+    let restored = it.open("restored", 2).await;
+    assert_eq!(
+        restored.pay(0, order("a")).await.unwrap_err().code(),
+        "unsure"
+    );
+    restored.not_paid_before().pay(0, order("b")).await.unwrap();
+    assert_eq!(it.bob_got(), 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deposits_resume_exactly_and_a_cursor_fits_no_other_stream() {
+    let it = Exchange::start();
+    let keyring = it.open("keyring", 3).await;
+    it.fund(0..6).await;
+    let (first, cursor) = take(&mut keyring.deposits(None).await.unwrap(), 3).await;
+    assert_eq!(Vec::from_iter(first.iter().map(|it| it.account)), [0, 1, 2]);
+    keyring.close().await;
+
+    // These were paid before they were opened, and the indexer has been read past that.
+    let keyring = it.open("keyring", 6).await;
+    let mut deposits = keyring.deposits(Some(&cursor)).await.unwrap();
+    let inside = Payment {
+        recipient: keyring.address(3).unwrap(),
+        ..it.to_bob("inside", FUNDS / 2)
+    };
+    keyring.pay(0, inside).await.unwrap();
+    let (later, last) = take(&mut deposits, 4).await;
+    let later = BTreeSet::from_iter(later.iter().map(|it| (it.account, it.from_account)));
+    assert_eq!(
+        later,
+        [(3, None), (3, Some(0)), (4, None), (5, None)].into()
+    );
+
+    let restored = it.open("restored", 6).await;
+    let mut all = restored.deposits(None).await.unwrap();
+    take(&mut all, 7).await;
+    let foreign = last.replace("7-", "6-");
+    for cursor in [&foreign, "9-00000000000000000000000000000000"] {
+        let mut deposits = restored.deposits(Some(cursor)).await.unwrap();
+        assert!(matches!(deposits.next().await, Err(Error::ForeignCursor)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_that_no_indexer_shows_is_reported_and_comes_later() {
+    let mut it = Exchange::start();
+    it.net.kill(Indexer);
+    let client = it.client().with_timeout(Duration::from_secs(2));
+    it.open("keyring", 2).await.close().await;
+    it.fund(1..2).await;
+    let keyring = it.open_with("keyring", client, 2).await;
+    let mut deposits = keyring.deposits(None).await.unwrap();
+    assert!(matches!(deposits.next().await, Err(Error::NoHistory(_))));
+    let reported = async {
+        loop {
+            if let Ok(page) = deposits.next().await {
+                return page;
+            }
+        }
+    };
+    let page = timeout(PATIENCE, reported).await.unwrap();
+    assert_eq!(page.missing, [(1, FUNDS.into())].into());
+    it.net.launch(Indexer);
+    assert_eq!(take(&mut deposits, 1).await.0[0].account, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn screening_refuses_a_payout_and_holds_a_deposit_across_a_restart() {
+    let it = Exchange::start();
+    let keyring = it.open("keyring", 2).await;
+    it.fund(0..2).await;
+    let broken = keyring.clone().with_screen(|_| Err("it is down".into()));
+    let paid = broken.pay(1, it.to_bob("a", 10)).await;
+    assert!(matches!(paid, Err(Error::Screen(_))));
+    let mut deposits = broken.deposits(None).await.unwrap();
+    while !matches!(deposits.next().await.unwrap_err(), Error::Screen(_)) {}
+
+    let keyring = keyring.with_screen(|asked| match asked {
+        Screened::Payout { transfer, .. } => Ok(transfer.amount < 100),
+        Screened::Deposit(deposit) => Ok(deposit.account != 0),
+    });
+    let (allowed, cursor) = take(&mut keyring.deposits(None).await.unwrap(), 1).await;
+    assert_eq!(allowed[0].account, 1);
+    let paid = keyring.pay(1, it.to_bob("a", 100)).await;
+    assert!(matches!(paid, Err(Error::Refused(_))));
+    keyring.close().await;
+
+    let keyring = it.open("keyring", 2).await;
+    let paid = keyring.pay(0, it.to_bob("a", 10)).await;
+    assert!(matches!(paid, Err(Error::InsufficientFunds { .. })));
+    let held = keyring.held().await.unwrap();
+    for is_held in [true, false] {
+        assert_eq!(
+            keyring.release(held[0].transfer.slot()).await.unwrap(),
+            is_held
+        );
+    }
+    let mut deposits = keyring.deposits(Some(&cursor)).await.unwrap();
+    assert_eq!(take(&mut deposits, 1).await.0, held);
+    keyring.pay(0, it.to_bob("a", 10)).await.unwrap();
+    assert_eq!(it.bob_got(), 10);
+}

@@ -1,0 +1,404 @@
+//! Paying: look in the outbox, read the account, do what the rules say, and again until the payment is decided.
+
+use super::{Keyring, Screened, lock, outbox};
+use crate::{Client, Error, Fate, Hint, Payment, Rows, Wallet, format_money, wallet::bundle};
+use futures_util::{StreamExt as _, stream};
+use lantern_protocol::{Address, MAX_BATCH, SecretKey, SignedTransfer, Slot, Transfer, api::Code};
+use lantern_wallet_rules::{Asked, Books, Row, Turn};
+use std::collections::HashMap;
+use tokio::{
+    sync::mpsc,
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, timeout},
+};
+
+/// The longest key, in bytes.
+const LONGEST_KEY: usize = 1_024;
+
+/// One account, while a call has its turn.
+struct Payer<'a> {
+    keyring: &'a Keyring,
+    account: u32,
+    key: SecretKey,
+    /// Its requests share one timeout.
+    client: Client,
+    /// The key of the payment, and its transfer for any slot. There is none if the call only finishes what is pending.
+    asked: Option<(String, Transfer)>,
+    /// A slot whose transfer was refused, and the rivals that were shown for it.
+    refused: Option<(u64, Vec<SignedTransfer>)>,
+    /// The next slot as it was when the caller's word was needed. The word covers nothing that has settled since.
+    word_at: Option<u64>,
+    has_sent: bool,
+}
+
+impl Keyring {
+    /// Pays from `account`, and returns the transfer once its [receipt](Self::receipt) is verified and stored. The payment needs
+    /// a [key](Payment::key), which names it in the whole keyring. However often that is repeated with this account, in any
+    /// folder, it is paid once. Call this from many tasks at once: each account pays one at a time.
+    pub async fn pay(&self, account: u32, payment: Payment) -> Result<Transfer, Error> {
+        let key = payment.key.clone().unwrap_or_default();
+        if key.trim().is_empty() {
+            return Err(Error::BadKey(key, "is empty"));
+        }
+        if key.len() > LONGEST_KEY {
+            let start = key.chars().take(32).collect();
+            return Err(Error::BadKey(start, "goes on for over 1,024 bytes"));
+        }
+        self.check_opened(account)?;
+        let error = match self.take_turn(account, Some(payment)).await {
+            Ok(paid) => return Ok(paid.expect("it was asked for a payment")),
+            Err(error) => error,
+        };
+
+        // An error may be about an earlier payment, or may have come before this one was looked for.
+        let sent = self.find(&key).await?;
+        Err(match (error, sent.map(|sent| sent.fate)) {
+            (error @ (Error::KeyReused(_) | Error::Contested(_) | Error::Stuck(..)), _) => error,
+            (Error::Pending(hint), None) => Error::Unanswered(hint),
+            (error, None) => error,
+            (Error::Unanswered(hint), Some(_)) => Error::Pending(hint),
+            (error, Some(Fate::Pending)) if error.is_signed() => error,
+            (error, Some(_)) => Error::Pending(Hint::own(error.after_signing(1))),
+        })
+    }
+
+    /// Pays each from its account, and tells `progress` how many have ended. One account's go in their order, and each
+    /// succeeds or fails by itself. Once two timeouts pass in which the network answers none, the rest are not tried.
+    pub async fn pay_all(
+        &self,
+        payments: Vec<(u32, Payment)>,
+        mut progress: impl FnMut(usize),
+    ) -> Vec<Result<Transfer, Error>> {
+        let keys = Vec::from_iter(payments.iter().map(|it| it.1.key.clone()));
+        let (mut queues, mut places) = (Vec::new(), HashMap::new());
+        for (index, (account, payment)) in payments.into_iter().enumerate() {
+            let place = *places.entry(account).or_insert(queues.len());
+            queues.resize_with(queues.len().max(place + 1), || {
+                (account, Vec::with_capacity(1))
+            });
+            queues[place].1.push((index, payment));
+        }
+
+        let mut results = Vec::from_iter(keys.iter().map(|_| None));
+        let (ended, mut endings) = mpsc::unbounded_channel();
+        let (mut queues, mut tasks) = (queues.into_iter(), JoinSet::new());
+        let (mut count, mut answered) = (0, Instant::now());
+        while count < keys.len() {
+            while tasks.len() < MAX_BATCH
+                && let Some((account, queue)) = queues.next()
+            {
+                let (keyring, ended) = (self.clone(), ended.clone());
+                tasks.spawn(async move {
+                    for (index, payment) in queue {
+                        _ = ended.send((index, keyring.pay(account, payment).await));
+                    }
+                });
+            }
+            let (index, result) = tokio::select! {
+                Some(ending) = endings.recv() => ending,
+                Some(task) = tasks.join_next() => {
+                    task.expect("paying does not panic");
+                    continue;
+                }
+            };
+            let is_silence = matches!(&result, Err(Error::Pending(hint) | Error::Unanswered(hint)) if hint.code != Some(Code::Conflict));
+            results[index] = Some(result);
+            count += 1;
+            progress(count);
+            match is_silence {
+                true if answered.elapsed() >= 2 * self.client.timeout() => break,
+                true => {}
+                false => answered = Instant::now(),
+            }
+        }
+
+        tasks.shutdown().await;
+        while let Ok((index, result)) = endings.try_recv() {
+            results[index] = Some(result);
+        }
+        let result = async |(result, key): (Option<_>, Option<String>)| match result {
+            Some(result) => result,
+            None => {
+                let hint = Hint::own("the list was given up, since the network does not answer");
+                Err(match self.find(&key.unwrap_or_default()).await? {
+                    Some(_) => Error::Pending(hint),
+                    None => Error::Unanswered(hint),
+                })
+            }
+        };
+        let mut all = Vec::with_capacity(keys.len());
+        for one in results.into_iter().zip(keys) {
+            all.push(result(one).await);
+        }
+        all
+    }
+
+    /// Sees every pending transfer decided, as after a crash, and returns how many accounts had one. It signs no payment, so
+    /// one that was beaten is unpaid until it is repeated. What is held in a closed lane stays so.
+    pub async fn finish(&self) -> Result<usize, Error> {
+        let accounts = self.shared.outbox.run(outbox::pending_accounts).await?;
+        let count = accounts.len();
+        let finishing = stream::iter(accounts).map(|account| self.take_turn(account, None));
+        let results: Vec<_> = finishing.buffer_unordered(MAX_BATCH).collect().await;
+        match results.into_iter().find_map(Result::err) {
+            Some(Error::Unanswered(hint)) => Err(Error::Pending(hint)),
+            Some(error) => Err(error),
+            None => Ok(count),
+        }
+    }
+
+    async fn take_turn(
+        &self,
+        account: u32,
+        payment: Option<Payment>,
+    ) -> Result<Option<Transfer>, Error> {
+        let client = self.client.since(Instant::now());
+        let turn = timeout(client.time_left(), self.shared.turns.take(account)).await;
+        let late = |_| Hint::own("an earlier payment from this account is still under way");
+        let _turn = turn.map_err(late).map_err(Error::Unanswered)?;
+
+        let key = self.shared.branch.key(account);
+        let asked = payment.map(|payment| {
+            let payment = payment.stamped(key.address());
+            let transfer = payment.transfer(key.address(), 0);
+            (payment.key.unwrap_or_default(), transfer)
+        });
+        let mut payer = Payer {
+            keyring: self,
+            account,
+            key,
+            client,
+            asked,
+            refused: None,
+            word_at: None,
+            has_sent: false,
+        };
+        payer.run().await
+    }
+}
+
+fn ask(asked: &Option<(String, Transfer)>) -> Option<Asked<'_>> {
+    asked.as_ref().map(|(key, transfer)| Asked {
+        transfer: *transfer,
+        key: Some(key),
+        is_rest: false,
+    })
+}
+
+impl Payer<'_> {
+    async fn run(&mut self) -> Result<Option<Transfer>, Error> {
+        let (store, account) = (&self.keyring.shared.outbox, self.account);
+        let rules = self.client.rules(self.key.address());
+        loop {
+            let asked = self.asked.clone();
+            let books = store.run(move |db| outbox::books(db, account, ask(&asked)));
+            let books = books.await?;
+            let (turn, top) = match books.verdict(ask(&self.asked)) {
+                Some(turn) => (turn, Row::default()),
+                None => {
+                    let Rows { top, closed } = self.rows().await?;
+                    let has_word = self.word_at == Some(top.next);
+                    let turn = rules.turn(ask(&self.asked), &books, (&top, &closed), has_word);
+                    (turn, top)
+                }
+            };
+
+            match turn {
+                Turn::Idle => return Ok(None),
+                Turn::Paid(transfer) => return self.found(&books, transfer).await.map(Some),
+                Turn::Reused => return Err(Error::KeyReused(self.id())),
+                Turn::Recall(slots) => {
+                    let lane = self.key.address().lane(0).slot(slots.start).lane();
+                    let recalling = self.keyring.recall(&mut self.client, account, lane, slots);
+                    if let Some(lacking) = recalling.await? {
+                        let mut pending = books.pending.iter();
+                        let lost = pending.find(|it| it.transfer.sequence == lacking.start);
+                        if lost.is_some_and(|it| self.asked.is_none() || it.key == Some(self.id()))
+                        {
+                            return Err(Error::ReceiptExpired);
+                        }
+                        self.doubt(&top, Error::UnknownTransfers(lacking.end - lacking.start))?;
+                    }
+                }
+                Turn::Deliver(first) => {
+                    let receipt = self
+                        .keyring
+                        .own_receipt(account, first..=Slot::MAX_SEQUENCE);
+                    if let Some(receipt) = receipt.await? {
+                        self.client.deliver(&receipt).await?;
+                    }
+                }
+                Turn::Void(Transfer { sequence, .. }) => {
+                    (store.run(move |db| outbox::forget(db, account, sequence))).await?;
+                }
+                Turn::Held(transfer) => return Err(self.client.held_error(&transfer)),
+                Turn::Alike(first) => {
+                    let (count, last) = (1, first);
+                    self.doubt(&top, Error::LooksPaid { count, first, last })?;
+                }
+                Turn::MayBeHeld(sequence) => self.doubt(&top, Error::MayBeHeld(sequence))?,
+                Turn::Unfunded(spare) => return Err(self.unfunded(spare)),
+                Turn::Send(transfer) => {
+                    // Signing is deterministic, so these are the bytes that were stored.
+                    self.send(transfer.sign(self.client.network(), &self.key))
+                        .await?;
+                }
+                Turn::Sign(transfer) => {
+                    let is_whole = books.gap(&top).is_empty();
+                    if let Some(signed) = self.sign(transfer, rules.spare(&top), is_whole).await?
+                        && self.send(signed).await?
+                    {
+                        return Ok(Some(transfer));
+                    }
+                }
+            }
+        }
+    }
+
+    fn id(&self) -> String {
+        (self.asked.as_ref()).map_or_else(String::new, |(key, _)| key.clone())
+    }
+
+    /// Returns the payment's certified `transfer`, having noted its key if it came from elsewhere.
+    async fn found(&self, books: &Books, transfer: Transfer) -> Result<Transfer, Error> {
+        if (books.certified.iter()).any(|it| it.transfer == transfer && it.key.is_none()) {
+            let (account, key) = (self.account, self.id());
+            let name = move |db: &_| outbox::name(db, account, transfer.sequence, &key);
+            self.keyring.shared.outbox.run(name).await?;
+        }
+        Ok(transfer)
+    }
+
+    /// Fails with `error`, unless the caller's word covers all that `top` shows. It does not if the account has paid since.
+    fn doubt(&mut self, top: &Row, error: Error) -> Result<(), Error> {
+        if !self.keyring.not_paid_before || self.has_sent || self.word_at.is_some() {
+            return Err(error);
+        }
+        self.word_at = Some(top.next);
+        Ok(())
+    }
+
+    fn unfunded(&self, spare: u128) -> Error {
+        let needed = self.asked.as_ref().map_or(0, |it| it.1.amount.into());
+        let [needed, available] = [needed, spare].map(|it| format_money(it, self.client.network()));
+        Error::InsufficientFunds { needed, available }
+    }
+
+    async fn read(&self, address: Address) -> Result<Row, Error> {
+        let late = |_| Error::Unanswered(Hint::own("no gateway has answered a read in time"));
+        let read = timeout(self.client.time_left(), self.keyring.read(address));
+        let read = read.await.map_err(late)??;
+        let counters = read.counters;
+        Ok(Row {
+            next: counters.next,
+            debited: counters.debited,
+            // Medians may come from different moments, so this takes the lesser balance.
+            credited: (counters.credited).min(counters.debited.saturating_add(read.amount)),
+            undecided: counters.undecided,
+        })
+    }
+
+    /// The account's rows, once nothing stands in the way of a payment.
+    async fn rows(&mut self) -> Result<Rows, Error> {
+        let (address, shared) = (self.key.address(), &self.keyring.shared);
+        let top = self.read(address).await?;
+        let refused = self.refused.take().filter(|it| it.0 >= top.next);
+        // A wallet's folder may hold an opening that is on its way.
+        let folder = shared.lent.join(self.account.to_string());
+        if top.lane() == 0 && refused.is_none() && !folder.exists() {
+            let closed = Vec::new();
+            return Ok(Rows { top, closed });
+        }
+
+        let _alone = shared.alone.acquire().await;
+        let shown = match refused {
+            Some((_, shown)) if shown.is_empty() => self.client.shown_by_any(address).await,
+            refused => refused.unwrap_or_default().1,
+        };
+        let (path, client, key) = (folder.clone(), self.client.clone(), self.key.clone());
+        let wallet = spawn_blocking(move || Wallet::lent(&path, client, key)).await;
+        let rows = (wallet.expect("opening does not panic")?.make_way(shown)).await?;
+        if rows.top.lane() == 0 {
+            _ = std::fs::remove_dir_all(folder);
+        }
+        Ok(rows)
+    }
+
+    /// Makes the checks that are left, and then signs and stores `transfer`. There is none if its slot or key was taken meanwhile.
+    async fn sign(
+        &self,
+        transfer: Transfer,
+        spare: u128,
+        is_whole: bool,
+    ) -> Result<Option<SignedTransfer>, Error> {
+        let (network, shared) = (self.client.network(), &self.keyring.shared);
+        let (account, recipient) = (self.account, transfer.recipient);
+        transfer.check_fields()?;
+        if !recipient.is_point() {
+            return Err(Error::Unspendable(recipient));
+        }
+        let reserve = network.parameters().reserve;
+        if transfer.amount < reserve && self.read(recipient).await?.credited == 0 {
+            let reserve = format_money(reserve, network);
+            return Err(Error::RecipientUnopened { recipient, reserve });
+        }
+        let held = lock(&shared.held).get(&account).copied().unwrap_or(0);
+        if spare.saturating_sub(held) < transfer.amount.into() {
+            return Err(self.unfunded(spare.saturating_sub(held)));
+        }
+        let id = self.id();
+        let payout = Screened::Payout {
+            account,
+            id: id.clone(),
+            transfer,
+        };
+        let late = |_| Error::Screen("it has not answered in time".into());
+        let allowed = timeout(self.client.time_left(), self.keyring.allows(vec![payout]));
+        if allowed.await.map_err(late)?? != [true] {
+            return Err(Error::Refused(id));
+        }
+
+        let signed = transfer.sign(network, &self.key);
+        let insert = move |db: &_| outbox::insert(db, account, &id, &signed, is_whole);
+        Ok(shared.outbox.run(insert).await?.then_some(signed))
+    }
+
+    /// Sends a stored transfer, and stores what is proved of its slot. Says whether it is confirmed.
+    async fn send(&mut self, signed: SignedTransfer) -> Result<bool, Error> {
+        let (account, shared) = (self.account, &self.keyring.shared);
+        self.has_sent |=
+            ask(&self.asked).is_some_and(|it| it.transfer.reference == signed.transfer.reference);
+        let late = |_| Error::Pending(Hint::own("no gateway has given its receipt in time"));
+        let streamed = timeout(
+            self.client.time_left(),
+            self.keyring.stream(account, signed),
+        );
+        if streamed.await.map_err(late)? {
+            return Ok(true);
+        }
+
+        let alone = timeout(self.client.time_left(), shared.alone.acquire()).await;
+        let _alone = alone.map_err(late)?;
+        let sequence = signed.transfer.sequence;
+        let receipt = match self.client.pay(&signed).await {
+            Ok(receipt) => receipt.into_inner(),
+            Err(Error::Beaten(winner)) => *winner,
+            Err(Error::ReceiptExpired) => return Ok(false),
+            Err(Error::Contested(proof)) => {
+                self.refused = Some((sequence, vec![proof.first, proof.second]));
+                return Ok(false);
+            }
+            Err(Error::Pending(Hint { code: Some(_), .. }))
+                if !self.client.time_left().is_zero() =>
+            {
+                self.refused = Some((sequence, Vec::new()));
+                return Ok(false);
+            }
+            Err(error) => return Err(error),
+        };
+        let is_ours = *receipt.transfer() == signed.transfer;
+        let prove = move |db: &_| outbox::prove(db, &bundle(receipt), |_| Some(account));
+        shared.outbox.run(prove).await?;
+        Ok(is_ours)
+    }
+}

@@ -1,0 +1,33 @@
+//! A wallet that a [keyring](crate::Keyring) lends one account to, when that meets a rival or has closed lanes. It signs
+//! openings and refunds as any wallet does, and no payment.
+
+use super::{KeyFile, Wallet};
+use crate::{Client, Error, Rows};
+use lantern_protocol::{SecretKey, SignedTransfer};
+use lantern_wallet_rules::Wish;
+use std::{path::Path, sync::Arc};
+
+impl Wallet {
+    /// The wallet in `folder`, which is made if need be, and never holds `key`.
+    pub(crate) fn lent(folder: &Path, client: Client, key: SecretKey) -> Result<Self, Error> {
+        match KeyFile::create_outside(folder, key.address()) {
+            Ok(_) | Err(Error::WalletExists(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let wallet = Self::open(folder, client)?;
+        if wallet.address() != key.address() {
+            return Err(Error::ForeignOutbox(folder.into(), wallet.address()));
+        }
+        let key = Some(Arc::new(key.into()));
+        Ok(Self { key, ..wallet })
+    }
+
+    /// Learns what gateways have `shown`, and does what the rules say until the account can pay. Returns its rows.
+    pub(crate) async fn make_way(&self, shown: Vec<SignedTransfer>) -> Result<Rows, Error> {
+        self.learn(shown).await?;
+        let top = self.clear_way(Wish::default()).await?;
+        let mut closed = self.transact(|books| Ok(books.rows()?.closed)).await?;
+        closed.retain(|row| row.lane() < top.lane());
+        Ok(Rows { top, closed })
+    }
+}
