@@ -175,8 +175,8 @@ async fn a_frozen_account_thaws_and_is_unsure_while_its_closed_lane_could_pay() 
     let rivals = [rival(100), rival(50)];
     // Every validator has settled the funds. No two are then up at once, so none passes its rival on.
     for id in 0..4 {
-        let unfunded = it.net.sign("alice", 1, it.bob, 1);
-        while !votes_for(&it.net, id, unfunded).await {}
+        let next = it.net.sign("alice", 1, it.net.address("shop"), 1);
+        while !votes_for(&it.net, id, next).await {}
     }
     it.net.kill(Validator(3));
     [0, 2].into_iter().for_each(|id| it.net.kill(Validator(id)));
@@ -191,30 +191,22 @@ async fn a_frozen_account_thaws_and_is_unsure_while_its_closed_lane_could_pay() 
     harness::votes::votes_on(&it.net, [0, 2], rivals[0]).await;
     it.net.launch(Validator(1));
 
-    let large = keyring.pay(0, it.to_bob("large", 300)).await;
-    let Err(Error::Pending(_)) = &large else {
-        // Its own transfer reached no validator, and so is void.
-        assert_eq!(large.unwrap().lane().number, 1);
-        let small = keyring.pay(0, it.to_bob("small", 20)).await;
-        assert!(matches!(small, Err(Error::MayBeHeld(0))), "{small:?}");
-        let small = keyring
-            .not_paid_before()
-            .pay(0, it.to_bob("small", 20))
-            .await;
-        assert_eq!((small.unwrap().lane().number, it.bob_got()), (1, 320));
-        return;
+    // It is held if a gateway shows it as a third rival. Otherwise it is void, and is paid in the new lane.
+    let large = match keyring.pay(0, it.to_bob("large", 300)).await {
+        Err(Error::Pending(_)) => (Fate::Pending, 0),
+        paid => (Fate::Confirmed, paid.unwrap().amount),
     };
-    assert_eq!(
-        keyring.find("large").await.unwrap().unwrap().fate,
-        Fate::Pending
-    );
+    assert_eq!(keyring.find("large").await.unwrap().unwrap().fate, large.0);
     let small = keyring.pay(0, it.to_bob("small", 20)).await;
     assert!(matches!(small, Err(Error::MayBeHeld(0))), "{small:?}");
     let small = keyring
         .not_paid_before()
         .pay(0, it.to_bob("small", 20))
         .await;
-    assert_eq!((small.unwrap().lane().number, it.bob_got()), (1, 20));
+    assert_eq!(
+        (small.unwrap().lane().number, it.bob_got()),
+        (1, large.1 + 20)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -298,7 +290,8 @@ async fn deposits_resume_exactly_and_a_cursor_fits_no_other_stream() {
 async fn a_deposit_that_no_indexer_shows_is_reported_and_comes_later() {
     let mut it = Exchange::start();
     it.net.kill(Indexer);
-    let client = it.client().with_timeout(Duration::from_secs(2));
+    let client = it.net.client().with_timeout(Duration::from_secs(2));
+    let client = client.with_indexers(&it.net.folder.peers.indexers).unwrap();
     it.open("keyring", 2).await.close().await;
     it.fund(1..2).await;
     let keyring = it.open_with("keyring", client, 2).await;

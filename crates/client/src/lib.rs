@@ -2,7 +2,7 @@
 //!
 //! A [`Client`] talks to gateways, and believes only what they prove. A [`Wallet`] adds a key and a
 //! durable outbox, so that it never signs twice for one slot. `docs/wallets.md` is the guide.
-//! A [`Keyring`] does the same for millions of accounts: see `docs/many-accounts.md`.
+//! A [`Keyring`] does the same for millions of accounts: see `docs/keyring.md`.
 
 mod amount;
 mod client;
