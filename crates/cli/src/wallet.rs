@@ -20,6 +20,7 @@ const RESTORE_WARNING: &str = "\
     cannot be found. Whoever kept it can still put it through until this wallet pays, and if the two collide, the\n\
     larger may be held for good, or the account may freeze on a network that cannot thaw. To rule that out, for\n\
     the price of the reserve, run `lantern thaw --lost-device`.\n\
+    If someone else may have the key, do neither: run `lantern move-all --to NEW_FOLDER` now.\n\
     `lantern history` fetches its past payments, if it knows of an indexer.";
 
 #[derive(clap::Subcommand)]
@@ -64,15 +65,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             out.print(&value, format!("Restored {address}\n\n{RESTORE_WARNING}"));
         }
         Args::Hsm(args) => crate::hsm::run(args, out)?,
-        Args::Phrase(wallet) => {
-            let file = wallet.key_file()?;
-            let passphrase = if file.is_test() {
-                Zeroizing::default()
-            } else {
-                wallet.passphrase("Passphrase: ")?
-            };
-            show(&file, &file.phrase(&passphrase)?, out);
-        }
+        Args::Phrase(wallet) => show(&wallet.key_file()?, &wallet.phrase()?, out),
     }
     Ok(())
 }
@@ -103,7 +96,7 @@ impl Setup {
     }
 }
 
-fn show(file: &KeyFile, phrase: &Phrase, out: Output) {
+pub fn show(file: &KeyFile, phrase: &Phrase, out: Output) {
     let address = file.address();
     let words = phrase.reveal();
     out.print(

@@ -75,6 +75,67 @@ fn a_file_of_addresses_is_read_as_the_guide_says() {
 }
 
 #[test]
+fn an_auditor_verifies_reserves_with_the_network_stopped() {
+    let [issue, prove, verify] = blocks(include_str!("../../../docs/reserves.md"), "sh\n")[..]
+    else {
+        panic!("the guide has other examples")
+    };
+    let mut net = Net::start(&format!("{AS_LOCALNET} --checkpoint-bytes 1"));
+    run(&net, issue);
+    eventually("a checkpoint holds both payments", || {
+        let mut audit = net.run("audit").lines;
+        audit.pop().is_some_and(|it| it["state"]["transfers"] == 2)
+    });
+    run(&net, prove);
+    net.kill_all();
+    run(&net, verify);
+
+    let verify = |words| {
+        let mut command = net.command("reserves verify reserves.proof --challenge");
+        harness::Outcome::of(command.arg(words))
+    };
+    let proved = verify("Harbor, for Moss Audit, 2027-03-31, 8f3a61c2").ok();
+    assert_eq!(
+        (&proved["accounts"], &proved["controlled"]),
+        (&1_000.into(), &"38000".into())
+    );
+    verify("last year's").fails("NOT proved");
+
+    net = net.started();
+    std::fs::write(net.path("borrowed.txt"), net.address("bob").to_string()).unwrap();
+    net.run("reserves prove signed.csv borrowed.txt signed.csv --out more.proof")
+        .ok();
+    let mut command = net.command("reserves verify more.proof --challenge");
+    let more = harness::Outcome::of(command.arg("Harbor, for Moss Audit, 2027-03-31, 8f3a61c2"));
+    let sums = (&more.lines[0]["total"], &more.lines[0]["controlled"]);
+    assert_eq!(
+        (more.code, sums),
+        (Some(3), (&"138000".into(), &"38000".into()))
+    );
+}
+
+#[test]
+fn a_restored_wallet_leaves_a_stolen_key_in_one_step() {
+    let net = Net::start(AS_LOCALNET);
+    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    net.restore_alice();
+    net.run(&format!("pay {bob} 400")).ok();
+    let leave = |to: &str| net.run(&format!("move-all --wallet restored --to {to}"));
+    leave("localnet/wallets/alice").fails("new recovery phrase");
+
+    let lines = leave("new").lines;
+    assert_eq!(
+        (&lines[1]["to"], &lines[1]["moved"]),
+        (&lines[0]["address"], &"59999".into())
+    );
+    net.run(&format!("pay {bob} 0.01")).fails("can spend only");
+    net.run(&format!("pay {alice} 5 --wallet localnet/wallets/bob"))
+        .ok();
+    assert_eq!(leave("new").ok()["moved"], "500");
+    net.run(&format!("pay {bob} 604.98 --wallet new")).ok();
+}
+
+#[test]
 fn the_counters_short_receipt_verifies_with_the_network_stopped() {
     let [save, pay, verify] = blocks(include_str!("../../../docs/counter.md"), "sh\n")[..] else {
         panic!("the guide has other examples")

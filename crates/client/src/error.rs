@@ -191,6 +191,8 @@ pub enum Error {
     DepthCostsMore { price: String },
     #[error("the key `{0}` already names a different payment; nothing was signed")]
     KeyReused(String),
+    #[error("the new account must come from a new recovery phrase; nothing was signed")]
+    SameKey,
     #[error("screening has refused the payment `{0}`; nothing was signed")]
     Refused(String),
     #[error("the screening hook failed, so it let nothing through: {0}")]
@@ -364,6 +366,7 @@ impl Error {
             | Self::FeedSize(_)
             | Self::NoIndexer
             | Self::Account(_)
+            | Self::SameKey
             | Self::NotOpened { .. }
             | Self::TooManyAccounts(_)
             | Self::Phrase(_) => "invalid",

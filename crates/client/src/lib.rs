@@ -9,6 +9,7 @@ mod client;
 mod error;
 mod keyring;
 mod link;
+mod reserves;
 mod stake;
 mod unpaid;
 mod wallet;
@@ -26,11 +27,12 @@ pub use lantern_short as short;
 pub use lantern_wallet_rules::names_nothing;
 pub use lantern_wallet_rules::{Condition, Hold};
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
+pub use reserves::{Challenge, Holding, Listing, Reserves, ReservesError, ReservesWriter};
 pub use stake::Stake;
 pub use unpaid::UnpaidRows;
 pub use wallet::{
-    Cancellation, Draft, Fate, KeyFile, Listed, OfflineWallet, OutsideSigner, Payment, Phrase,
-    Pruned, Received, Review, Sent, SignerError, Thaw, Wallet, payout_key, slip10,
+    Branch, Cancellation, Draft, Fate, KeyFile, Listed, Moved, OfflineWallet, OutsideSigner,
+    Payment, Phrase, Pruned, Received, Review, Sent, SignerError, Thaw, Wallet, payout_key, slip10,
 };
 pub use web::UrlKind;
 pub use webhook::{WebhookError, WebhookKey};

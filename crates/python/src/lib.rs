@@ -15,8 +15,8 @@ mod _native {
         client::{Client, Feed, Network},
         keyring::{Deposits, Keyring},
         values::{
-            Balance, Cancellation, Deposit, Deposited, Hold, Paid, PaymentLink, Receipt, Screened,
-            Sent, Transfer,
+            Balance, Cancellation, Deposit, Deposited, Hold, Moved, Paid, PaymentLink, Receipt,
+            Screened, Sent, Transfer,
         },
         wallet::{Wallet, address_of, create_wallet, generate_phrase},
     };

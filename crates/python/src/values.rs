@@ -50,6 +50,7 @@ record! { Sent { id: Option<String>, transfer: Transfer, fate: String, time: u64
 record! { Hold { amount: u128, claims: Vec<Transfer> } }
 record! { Cancellation { cancelled: bool, receipt: Option<Receipt> } }
 record! { Paid { receipts: Vec<Receipt>, cursor: String, gap: bool, missing: u128 } }
+record! { Moved { amount: u64, receipt: Option<Receipt>, left: u128, holds: Vec<Hold>, warning: String } }
 record! { Deposit { account: u32, from_account: Option<u32>, transfer: Transfer } }
 record! { Deposited { deposits: Vec<Deposit>, cursor: String, missing: BTreeMap<u32, u128> } }
 record! { Screened { kind: String, id: String, account: u32, sender: String, recipient: String, amount: u64, reference: String } }
@@ -239,6 +240,18 @@ impl From<&client::Screened> for Screened {
             recipient: transfer.recipient.to_string(),
             amount: transfer.amount,
             reference: transfer.reference.to_string(),
+        }
+    }
+}
+
+impl From<client::Moved> for Moved {
+    fn from(moved: client::Moved) -> Self {
+        Self {
+            amount: moved.amount(),
+            receipt: moved.receipt.map(Receipt::from),
+            left: moved.left,
+            holds: moved.holds.into_iter().map(Hold::from).collect(),
+            warning: client::Moved::WARNING.into(),
         }
     }
 }

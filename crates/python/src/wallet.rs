@@ -3,7 +3,7 @@
 use crate::{
     client::Client,
     errors::{bad_link, failed, failed_after, invalid, parse, raise},
-    values::{Cancellation, Hold, Receipt, Sent},
+    values::{Cancellation, Hold, Moved, Receipt, Sent},
     waiting::wait,
 };
 use lantern_client::{self as client, Error, Fate, KeyFile, Payment, PaymentLink, Phrase, Thaw};
@@ -234,6 +234,14 @@ impl Wallet {
             }),
         )?;
         Ok(holds.into_iter().map(Hold::from).collect())
+    }
+
+    fn move_all(&self, py: Python<'_>, to: &str) -> PyResult<Moved> {
+        tending(py, self.0.move_all(parse("to", to)?)).map(Moved::from)
+    }
+
+    fn sweep(&self, py: Python<'_>, to: &str) -> PyResult<Moved> {
+        tending(py, self.0.sweep(parse("to", to)?)).map(Moved::from)
     }
 
     #[pyo3(signature = (depth, *, at_most))]

@@ -313,3 +313,14 @@ def test_a_folder_that_lists_no_validator_serves(tmp_path, localnet, faucet):
     assert Client(Network(tmp_path), timeout=120).balance(faucet.address).amount > 0
     create_wallet(tmp_path / "hot", generate_phrase(), passphrase=None)
     lantern("merchant", "init", "--name=Harbor", "--wallet=hot", "--timeout=120", "--network=.", cwd=tmp_path)
+
+
+def test_a_stolen_key_is_left_and_swept(wallet, client, network, faucet):
+    new = address_of(generate_phrase())
+    moved = wallet.move_all(new)
+    assert moved.amount == moved.receipt.transfer.amount == 10_000 - network.reserve
+    assert "still works" in moved.warning
+    assert wallet.move_all(new).receipt is None
+    faucet.pay(wallet.address, 70, id=new)
+    assert wallet.sweep(new).amount == 70
+    assert client.balance(new).amount == 10_070 - network.reserve

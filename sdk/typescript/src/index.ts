@@ -11,6 +11,7 @@ export { Indexer, type HistoryPage, type Listing, type Search } from "./history.
 export { Key, newPhrase, type SealedKey } from "./key.ts";
 export { upkeepOf } from "./lane.ts";
 export { formatLink, hasExpired, parseLink, type Link } from "./link.ts";
+export { MOVE_WARNING, type Moved } from "./moving.ts";
 export { Network, type Genesis, type Stake } from "./network.ts";
 export type { Store } from "./outbox.ts";
 export type { Balance, Reading, Undecided } from "./read.ts";

@@ -130,6 +130,11 @@ impl KeyFile {
         matches!(self.secret, Secret::TestPhrase(_))
     }
 
+    /// Whether its key is one of the accounts of `phrase`.
+    pub fn is_of(&self, phrase: &Phrase) -> bool {
+        super::Branch::of(phrase).key(self.account).address() == self.address
+    }
+
     /// The recovery phrase. A test key ignores `passphrase`.
     pub fn phrase(&self, passphrase: &str) -> Result<Phrase, Error> {
         match &self.secret {

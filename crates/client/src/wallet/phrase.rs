@@ -62,20 +62,21 @@ impl fmt::Debug for Phrase {
 }
 
 /// The node from which all of a phrase's accounts hang. With it a key takes one hash, where the phrase takes 2,048.
-pub(crate) struct Branch(Node);
+pub struct Branch(Node);
 
 impl Branch {
+    /// That of `phrase`.
     pub fn of(phrase: &Phrase) -> Self {
         Self(node(&*phrase.seed(""), &[PURPOSE, COIN]))
     }
 
-    /// As [`Phrase::key`], for a number that is known to be in range.
+    /// As [`Phrase::key`], but it ignores the top bit of `account`.
     pub fn key(&self, account: u32) -> SecretKey {
         SecretKey::from_seed(&secret(&child(&self.0, account)))
     }
 
     /// A tag on `parts` that only the phrase can make.
-    pub fn seal(&self, parts: &[&[u8]]) -> [u8; 64] {
+    pub(crate) fn seal(&self, parts: &[&[u8]]) -> [u8; 64] {
         *hmac(&*self.0, parts)
     }
 }

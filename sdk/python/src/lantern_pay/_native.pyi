@@ -15,6 +15,7 @@ __all__ = [
     "Feed",
     "Hold",
     "Keyring",
+    "Moved",
     "Network",
     "Paid",
     "PaymentLink",
@@ -141,6 +142,10 @@ class Wallet:
         """Calls a payment off, unless it is too late."""
     def thaw(self, *, after_lost_device: bool = False, again: bool = False) -> list[Hold]:
         """Ends a contest between two copies of the key, as `lantern thaw` does, and returns what stays held."""
+    def move_all(self, to: str) -> Moved:
+        """Leaves a stolen key: moves all that it can spend to `to`, which must be of a new phrase. It is safe to repeat."""
+    def sweep(self, to: str) -> Moved:
+        """Waits until more has arrived, and moves that. Call it in a loop."""
     def buy_depth(self, depth: int, *, at_most: int) -> None:
         """Stakes up to `at_most`, for good, so that one round trip confirms `depth` transfers. It is safe to repeat."""
     def even_if_frozen(self) -> Wallet:
@@ -312,6 +317,21 @@ class Hold:
     def amount(self) -> int: ...
     @property
     def claims(self) -> list[Transfer]: ...
+
+@final
+class Moved:
+    @property
+    def amount(self) -> int: ...
+    @property
+    def receipt(self) -> Receipt | None: ...
+    @property
+    def left(self) -> int:
+        """What stays although it can be spent, since it is too little to open the new account."""
+    @property
+    def holds(self) -> list[Hold]: ...
+    @property
+    def warning(self) -> str:
+        """What a thief can still do. Tell the owner."""
 
 @final
 class Paid:

@@ -33,6 +33,7 @@ import { Closings } from "./closings.ts";
 import type { Config } from "./config.ts";
 import { explain, Plain } from "./dom.ts";
 import { Marks } from "./marks.ts";
+import { formerKeys, sealFormer } from "./moving.ts";
 import { Payees, shopOf } from "./payees.ts";
 
 /** How often an idle wallet on show reads its balance. */
@@ -68,6 +69,8 @@ export class Account {
   isFrozen = false;
   /** Why the last refresh failed, if it did. */
   trouble = "";
+  /** Why an account that this wallet has left could not be swept, if it could not. */
+  sweepTrouble = "";
   /** Set by the screen on show. */
   onChange = () => {};
   /** Set by a screen on which someone waits to be paid. */
@@ -106,6 +109,7 @@ export class Account {
     const account = new Account(config, key, await browserStore());
     await account.loadActivity();
     void account.#poll();
+    void account.#sweepFormer();
     return account;
   }
 
@@ -217,6 +221,22 @@ export class Account {
   /** The code with which a connected till gets `receipt` for itself. That is verified again, so that the store cannot have anything new signed. */
   codeOfPaid(receipt: Receipt): string {
     return transferCode(signTransfer(this.network, this.#key, verifyReceipt(this.network, receipt)));
+  }
+
+  /** Seals this wallet's keys for the one that is to replace it. Returns what stores them. */
+  sealFor(next: Key): Promise<() => void> {
+    return sealFormer(this.#key, next);
+  }
+
+  async #sweepFormer(): Promise<void> {
+    const former = (await formerKeys(this.#key)).map((key) => new Wallet(this.#client, key, this.#store));
+    for (; former.length > 0; await sleep(IDLE_MS)) {
+      const moves = await Promise.allSettled(former.map((it) => it.moveAll(this.wallet.address)));
+      const failure = moves.find((it) => it.status === "rejected");
+      this.sweepTrouble = failure ? explain(failure.reason) : "";
+      if (moves.some((it) => it.status === "fulfilled" && it.value.receipt)) await this.refresh();
+      else this.onChange();
+    }
   }
 
   async getTestFunds(): Promise<void> {

@@ -5,6 +5,7 @@ import { issued, type Account, type Activity } from "./account.ts";
 import { isChecked, showBackup } from "./backup.ts";
 import { button, h, money, short, show, time, title, warning } from "./dom.ts";
 import { offerNewLane } from "./lane.ts";
+import { formerAddresses, offerMove } from "./moving.ts";
 import { notices } from "./notices.ts";
 import { askWhom } from "./pay.ts";
 import { hostOf, shopOf, type Payees } from "./payees.ts";
@@ -28,6 +29,8 @@ export function showHome(account: Account): void {
   const lane = button("", "quiet", () => offerNewLane(account, back));
   const { address } = account.wallet;
   const backup = () => showBackup(address, back);
+  const former = formerAddresses(address).map(short).join(" and ");
+  const sweeping = h("small");
 
   account.onChange = () => {
     const { balance } = account;
@@ -36,6 +39,9 @@ export function showHome(account: Account): void {
     proof.textContent = vouch(account);
     trouble.textContent = account.trouble;
     lane.textContent = account.isFrozen ? "Thaw this account" : "I have lost a device";
+    sweeping.textContent = account.sweepTrouble
+      ? `Money at your old address ${former} may not have moved. ${account.sweepTrouble}`
+      : `What reaches your old address ${former} is moved here while this is open, unless a thief takes it first.`;
     news.draw();
     activity.draw();
   };
@@ -59,6 +65,8 @@ export function showHome(account: Account): void {
       ? button("Recovery phrase", "quiet", backup)
       : button("Check your recovery phrase", "", backup),
     lane,
+    button("My key was stolen", "quiet", () => offerMove(account, back)),
+    !!former && sweeping,
     alert,
   );
   show(h("div", { className: "home" }, purse, activity.element)).addEventListener("abort", stepAway);

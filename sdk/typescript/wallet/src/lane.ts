@@ -37,7 +37,7 @@ export function offerNewLane(account: Account, back: () => void): void {
       h(
         "p",
         { className: "note" },
-        "This does not stop someone who can unlock the lost wallet. For that, move your money to a new one.",
+        "This does not stop someone who can unlock the lost wallet. For that, choose “My key was stolen”.",
       ),
       alert,
       button("Shut them out", "primary", open, alert),

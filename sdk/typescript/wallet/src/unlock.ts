@@ -52,7 +52,7 @@ function create(done: Done): HTMLElement {
   );
 }
 
-function backUp(phrase: string, next: () => void): HTMLElement {
+export function backUp(phrase: string, next: () => void): HTMLElement {
   return card(
     "Your recovery phrase",
     h(
@@ -95,7 +95,7 @@ function restore(done: Done): HTMLElement {
 }
 
 /** Seals both secrets, and returns what stores them. */
-async function seal(key: Key, phrase: string, passphrase: string): Promise<() => void> {
+export async function seal(key: Key, phrase: string, passphrase: string): Promise<() => void> {
   if (passphrase.length < 8) throw new Plain("Choose a passphrase of eight characters or more.");
   const sealed = await key.seal(passphrase);
   const storePhrase = await sealPhrase(key.address, phrase, passphrase);

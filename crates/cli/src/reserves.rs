@@ -1,0 +1,303 @@
+//! `lantern reserves`: signs an auditor's challenge, writes a dated proof of some accounts' balances, and checks one offline.
+
+use crate::{
+    audit::{self, Fetched},
+    options::{FolderOptions, HSM, WalletOptions, cannot_read, cannot_write, read_json},
+    output::{Incomplete, Output},
+    prose,
+    roster::survey::Survey,
+};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use lantern_client::{Branch, Challenge, Listing, OutsideSigner as _, Reserves, ReservesWriter};
+use lantern_pkcs11::Hsm;
+use lantern_protocol::{Address, MAX_BATCH, Network, Signature};
+use rayon::prelude::*;
+use serde_json::json;
+use std::{
+    fs::File,
+    io::{BufRead as _, BufReader, BufWriter, Read as _, Write as _},
+    os::unix::fs::PermissionsExt as _,
+    path::{Path, PathBuf},
+};
+use tempfile::NamedTempFile;
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Sign an auditor's challenge, offline. The signature can move no money
+    Sign(Sign),
+    /// Write a proof of what some accounts held at the newest checkpoint
+    Prove(Prove),
+    /// Check such a proof, offline
+    Verify(Verify),
+}
+
+#[derive(clap::Args)]
+pub struct Sign {
+    /// The auditor's words
+    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    challenge: String,
+    /// Sign with the first so many accounts of the wallet's phrase, as for a keyring
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=1 << 26))]
+    accounts: Option<u32>,
+    /// The new file, which gets each address and its signature
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    wallet: WalletOptions,
+    #[command(flatten)]
+    folder: FolderOptions,
+}
+
+#[derive(clap::Args)]
+pub struct Prove {
+    /// Files that `sign` wrote, or that have only an address on each line
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// The new file for the proof
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    folder: FolderOptions,
+}
+
+#[derive(clap::Args)]
+pub struct Verify {
+    /// The proof
+    file: PathBuf,
+    /// The words that you asked to have signed. Without them, it does not show whose the accounts are
+    #[arg(long, value_name = "TEXT")]
+    challenge: Option<String>,
+    /// Also write each account's balance, in the smallest unit, to this new CSV file
+    #[arg(long, value_name = "FILE")]
+    list: Option<PathBuf>,
+    #[command(flatten)]
+    folder: FolderOptions,
+}
+
+pub async fn run(args: Args, out: Output) -> Result<()> {
+    match args {
+        Args::Sign(args) => sign(&args, out),
+        Args::Prove(args) => prove(&args, out).await,
+        Args::Verify(args) => verify(&args, out),
+    }
+}
+
+fn sign(args: &Sign, out: Output) -> Result<()> {
+    let signable = Challenge::new(&args.folder.genesis()?, &args.challenge).signable();
+    let line = |address: Address, signature: Signature| format!("{address},{signature}\n");
+    let (mut file, place) = (draft(&args.out)?, args.wallet.folder().join(HSM));
+    match args.accounts {
+        Some(count) => {
+            let branch = Branch::of(&args.wallet.phrase()?);
+            let bar = out.progress("signing", count.into());
+            for first in (0..count).step_by(8 * MAX_BATCH) {
+                let keys = (first..count.min(first + 8 * MAX_BATCH as u32)).into_par_iter();
+                let keys = keys.map(|account| branch.key(account));
+                let lines: Vec<_> = keys
+                    .map(|it| line(it.address(), signable.sign(&it)))
+                    .collect();
+                file.write_all(lines.concat().as_bytes())?;
+                bar.inc(lines.len() as u64);
+            }
+        }
+        None if place.exists() => {
+            let place = read_json(&place, "the place of a key")?;
+            let mut hsm = Hsm::open(place, &args.wallet.passphrase("PIN: ")?)?;
+            let signature = Signature(hsm.sign(&signable.to_bytes()).map_err(|it| anyhow!(it))?);
+            let is_good = signable.is_signed(&hsm.address(), &signature);
+            ensure!(is_good, "the HSM's signature is wrong");
+            file.write_all(line(hsm.address(), signature).as_bytes())?;
+        }
+        None => {
+            let key = args.wallet.key()?;
+            file.write_all(line(key.address(), signable.sign(&key)).as_bytes())?;
+        }
+    }
+    keep(file, &args.out)?;
+    let count = args.accounts.unwrap_or(1);
+    let text = format!("Wrote {count} signatures to {}.", args.out.display());
+    out.print(&json!({ "accounts": count }), text);
+    Ok(())
+}
+
+async fn prove(args: &Prove, out: Output) -> Result<()> {
+    drop(draft(&args.out)?);
+    let mut accounts = Vec::new();
+    for path in &args.files {
+        read_listings(path, &mut accounts, out).with_context(|| cannot_read(path))?;
+    }
+    ensure!(!accounts.is_empty(), "those files name no account");
+    accounts.par_sort_unstable_by_key(|it| (it.0, it.1.is_none()));
+    accounts.dedup_by_key(|it| it.0);
+
+    let folder = args.folder.load()?;
+    _ = Survey::take(&folder, &args.folder.network).await;
+    let mut writer = None;
+    let write = |fetched: Fetched<'_>| match (fetched, &mut writer) {
+        (Fetched::Manifest(None, _), _) => bail!(
+            "the network has made no checkpoint yet, so nothing can be dated. It makes one at least daily. For a new local \
+             one, add `--checkpoint-bytes 1`"
+        ),
+        (Fetched::Manifest(Some(checkpoint), manifest), writer) => {
+            *writer = Some(ReservesWriter::new(
+                draft(&args.out)?,
+                checkpoint,
+                manifest,
+                &accounts,
+            )?);
+            Ok(())
+        }
+        (Fetched::Chunk(chunk), writer) => Ok(writer.as_mut().expect("it has begun").add(chunk)?),
+    };
+    audit::audit_newest(&folder, out, write).await?;
+    keep(writer.expect("it has begun").finish()?, &args.out)?;
+
+    let (value, text) = describe(&folder.network, &read(&folder.network, &args.out, out)?);
+    out.print(&value, format!("{text}\nWrote {}.", args.out.display()));
+    Ok(())
+}
+
+fn verify(args: &Verify, out: Output) -> Result<()> {
+    let network = args.folder.genesis()?;
+    let list = args.list.as_deref().map(draft).transpose()?;
+    let reserves = read(&network, &args.file, out)?;
+    let (mut value, mut text) = describe(&network, &reserves);
+
+    let rows = || reserves.accounts.iter().zip(&reserves.holdings);
+    let is_proved = |listing: &Listing| args.challenge.is_some() && listing.1.is_some();
+    if let Some(words) = &args.challenge {
+        let challenge = Challenge::new(&network, words);
+        let bar = out.progress("checking", reserves.accounts.len() as u64);
+        let check = |some: &[_]| {
+            bar.inc(some.len() as u64);
+            challenge.first_forged(some)
+        };
+        if let Some(forged) = reserves.accounts.par_chunks(MAX_BATCH).find_map_any(check) {
+            bail!("{forged} did not sign these very words, so control is NOT proved");
+        }
+    }
+    let signed = rows().filter(|it| is_proved(it.0));
+    let (count, sum) = signed.fold((0, 0), |(count, sum), it| (count + 1, sum + it.1.balance));
+    value["controlled_accounts"] = count.into();
+    value["controlled"] = sum.to_string().into();
+    text += &match args.challenge {
+        Some(_) => format!(
+            "\n{count} of them signed your challenge. Those held {}.",
+            prose::amount(&network, sum)
+        ),
+        None => "\nThis does not show whose they are. For that, give --challenge.".into(),
+    };
+
+    if let Some((mut file, path)) = list.zip(args.list.as_ref()) {
+        writeln!(file, "address,balance,spendable,controlled")?;
+        for (listing, it) in rows() {
+            writeln!(
+                file,
+                "{},{},{},{}",
+                listing.0,
+                it.balance,
+                it.spendable,
+                is_proved(listing)
+            )?;
+        }
+        keep(file, path)?;
+    }
+    out.print(&value, text);
+    let unsigned = reserves.accounts.len() - count;
+    let reason =
+        format!("{unsigned} of the accounts did not sign the challenge, and may be anyone's");
+    ensure!(
+        unsigned == 0 || args.challenge.is_none(),
+        Incomplete(reason)
+    );
+    Ok(())
+}
+
+fn read(network: &Network, path: &Path, out: Output) -> Result<Reserves> {
+    let file = File::open(path).with_context(|| cannot_read(path))?;
+    let bar = out.progress("verifying", file.metadata()?.len());
+    let (name, path) = (&network.genesis().name, path.display());
+    Reserves::verify(network, BufReader::new(bar.wrap_read(file)))
+        .with_context(|| format!("{path} proves nothing on {name:?}"))
+}
+
+fn describe(network: &Network, reserves: &Reserves) -> (serde_json::Value, String) {
+    let (genesis, claim) = (network.genesis(), reserves.checkpoint.claim);
+    let total: u128 = reserves.holdings.iter().map(|it| it.balance).sum();
+    let spendable: u64 = reserves.holdings.iter().map(|it| it.spendable).sum();
+    let (count, elsewhere) = (
+        reserves.accounts.len(),
+        u128::from(genesis.supply).saturating_sub(total),
+    );
+    let value = json!({
+        "valid": true, "test": genesis.test, "network": network.id(), "time": claim.time, "transfers": claim.state.transfers,
+        "accounts": count, "total": total.to_string(), "spendable": spendable.to_string(), "elsewhere": elsewhere.to_string(),
+    });
+    let [total, spendable, elsewhere] =
+        [total, spendable.into(), elsewhere].map(|it| prose::amount(network, it));
+    let test = (genesis.test).then(|| {
+        format!(
+            " This is the test network {:?}, and not real money.",
+            genesis.name
+        )
+    });
+    let text = format!(
+        "At the checkpoint of {}, these {count} accounts held {total}, and could spend {spendable}.\n\
+         All others held {elsewhere}.{}",
+        prose::time(claim.time / 1_000),
+        test.unwrap_or_default(),
+    );
+    (value, text)
+}
+
+/// Adds the lines of a file, each an address and perhaps a comma and a signature.
+fn read_listings(path: &Path, accounts: &mut Vec<Listing>, out: Output) -> Result<()> {
+    let file = File::open(path)?;
+    let bar = out.progress("reading", file.metadata()?.len());
+    let (mut file, mut line) = (BufReader::new(bar.wrap_read(file)), String::new());
+    let parse = |line: &str| {
+        let (address, signature) = line
+            .split_once(',')
+            .map_or((line, None), |it| (it.0, Some(it.1)));
+        let address = address.parse().ok().filter(|it: &Address| !it.is_weak())?;
+        Some((address, signature.map(str::parse).transpose().ok()?))
+    };
+    for number in 1.. {
+        line.clear();
+        if file.by_ref().take(1_024).read_line(&mut line)? == 0 {
+            break;
+        }
+        if !line.trim().is_empty() {
+            let listing = parse(line.trim());
+            accounts.push(listing.with_context(|| {
+                format!("line {number} is not an address, or an address and a signature")
+            })?);
+        }
+    }
+    Ok(())
+}
+
+/// A file that [`keep`] makes appear whole at `path`, where there must be nothing.
+fn draft(path: &Path) -> Result<BufWriter<NamedTempFile>> {
+    ensure!(
+        !path.exists(),
+        "{} exists, and was left alone",
+        path.display()
+    );
+    let parent = std::path::absolute(path)?.with_file_name("");
+    let ordinary = std::fs::Permissions::from_mode(0o666);
+    let file = tempfile::Builder::new()
+        .permissions(ordinary)
+        .tempfile_in(parent);
+    Ok(BufWriter::new(file.with_context(|| cannot_write(path))?))
+}
+
+fn keep(file: BufWriter<NamedTempFile>, path: &Path) -> Result<()> {
+    let keep = || {
+        let file = file.into_inner()?;
+        file.as_file().sync_data()?;
+        file.persist_noclobber(path)?;
+        lantern_net::sync_name(path)
+    };
+    keep().with_context(|| cannot_write(path))
+}

@@ -1,0 +1,218 @@
+//! Proof of reserves: what some accounts held at a checkpoint, and that someone has their keys. It verifies offline.
+//!
+//! A quorum signed the checkpoint, which names its manifest, which names each chunk of the state. A proof holds the chunks in
+//! which its accounts lie. Rows are in order of address, so it also shows that no other chunk could hold one of them: each
+//! balance is exact, and all are of one moment. Money that moved between the accounts counts once.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{
+    Address, Backend, Checkpoint, Claim, Digest, Invalid, MAX_BATCH, Manifest, Network, Signable,
+    Signature, Verify as _, decode_chunk, encode,
+};
+use std::io::{self, Read, Write};
+
+/// Nothing else is signed under this domain, so no challenge can be made into a transfer, a link or a vote.
+const DOMAIN: &str = "lantern/control";
+
+/// A proof's first bytes, with the version of its format.
+const MAGIC: &[u8] = b"lantern reserves 1\n";
+
+/// An auditor's words, which an account signs to show that its key is at hand.
+#[derive(Clone, Copy, Debug)]
+pub struct Challenge([u8; 64]);
+
+impl Challenge {
+    /// The challenge that has this `text`, on `network`.
+    pub fn new(network: &Network, text: &str) -> Self {
+        let bytes = [network.id().0, Digest::of(&[text.as_bytes()]).0].concat();
+        Self(bytes.try_into().expect("it is two hashes"))
+    }
+
+    /// What an account signs.
+    pub fn signable(&self) -> Signable {
+        Signable::new(DOMAIN, &self.0)
+    }
+
+    /// The first of `accounts` that has a signature, and a wrong one.
+    pub fn first_forged(&self, accounts: &[Listing]) -> Option<Address> {
+        let is_good = |accounts: &[Listing]| {
+            let claims = accounts.iter().filter_map(|(signer, signature)| {
+                Some(Claim {
+                    signer,
+                    message: &self.0,
+                    signature: signature.as_ref()?,
+                })
+            });
+            Backend::default().verify(DOMAIN, &Vec::from_iter(claims))
+        };
+        let bad = accounts.chunks(MAX_BATCH).find(|some| !is_good(some))?;
+        Some(bad.chunks(1).find(|one| !is_good(one)).unwrap_or(bad)[0].0)
+    }
+}
+
+/// An account, and its signature on a [`Challenge`] if it gave one.
+pub type Listing = (Address, Option<Signature>);
+
+/// Why a proof shows nothing.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum ReservesError {
+    #[error("it is no proof of reserves, or it is cut short")]
+    Malformed,
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    #[error("it leaves out a part of the ledger in which {0} may lie")]
+    LeftOut(Address),
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for ReservesError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Self::Malformed,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// The first of `accounts`, which are in order, from `low` through `high`.
+fn first_between(accounts: &[Listing], low: Address, high: Address) -> Option<Address> {
+    let first = accounts.get(accounts.partition_point(|it| it.0 < low))?;
+    Some(first.0).filter(|&first| first <= high)
+}
+
+const LOWEST: Address = Address([0; 32]);
+const HIGHEST: Address = Address([u8::MAX; 32]);
+
+/// Writes a proof as the chunks of a state arrive. After [`MAGIC`] come, in Borsh, the checkpoint, the manifest, the accounts
+/// in order, and then each chunk or nothing.
+pub struct ReservesWriter<'a, W> {
+    out: W,
+    accounts: &'a [Listing],
+    /// The chunk that waits for the next one's first address, and its own last.
+    waiting: Option<(Vec<u8>, Address)>,
+    /// The last address before that chunk.
+    before: Address,
+}
+
+impl<'a, W: Write> ReservesWriter<'a, W> {
+    /// Begins the proof for `accounts`, which must be distinct and in order.
+    pub fn new(
+        mut out: W,
+        checkpoint: &Checkpoint,
+        manifest: &Manifest,
+        accounts: &'a [Listing],
+    ) -> io::Result<Self> {
+        out.write_all(MAGIC)?;
+        (checkpoint, manifest, accounts).serialize(&mut out)?;
+        Ok(Self {
+            out,
+            accounts,
+            waiting: None,
+            before: LOWEST,
+        })
+    }
+
+    /// Takes the manifest's next chunk.
+    pub fn add(&mut self, chunk: Vec<u8>) -> Result<(), ReservesError> {
+        let rows = decode_chunk(&chunk)?;
+        let (first, last) = rows.first().zip(rows.last()).ok_or(Invalid::Size)?;
+        self.write_waiting(first.address)?;
+        self.waiting = Some((chunk, last.address));
+        Ok(())
+    }
+
+    /// Ends the proof, once it has had every chunk.
+    pub fn finish(mut self) -> io::Result<W> {
+        self.write_waiting(HIGHEST)?;
+        Ok(self.out)
+    }
+
+    fn write_waiting(&mut self, after: Address) -> io::Result<()> {
+        let Some((chunk, last)) = self.waiting.take() else {
+            return Ok(());
+        };
+        let is_needed = first_between(self.accounts, self.before, after).is_some();
+        self.before = last;
+        is_needed.then_some(chunk).serialize(&mut self.out)
+    }
+}
+
+/// What one account had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Holding {
+    /// All of it. This is zero if it had never been paid.
+    pub balance: u128,
+    /// What it could spend, which is neither its reserve nor anything in a closed lane.
+    pub spendable: u64,
+}
+
+/// A proof whose balances have been verified. Its signatures have not: see [`Challenge::first_forged`].
+#[derive(Clone, Debug)]
+pub struct Reserves {
+    /// The checkpoint, whose claim has the date.
+    pub checkpoint: Checkpoint,
+    /// The accounts, each once.
+    pub accounts: Vec<Listing>,
+    /// What each had.
+    pub holdings: Vec<Holding>,
+}
+
+impl Reserves {
+    /// Reads a proof, and checks it against `network`.
+    pub fn verify(network: &Network, mut proof: impl Read) -> Result<Self, ReservesError> {
+        let mut magic = [0; MAGIC.len()];
+        proof.read_exact(&mut magic)?;
+        if magic != MAGIC {
+            return Err(ReservesError::Malformed);
+        }
+        let checkpoint = Checkpoint::deserialize_reader(&mut proof)?.verified(network)?;
+        let manifest = Manifest::deserialize_reader(&mut proof)?;
+        if Digest::of(&[&encode(&manifest)]) != checkpoint.claim.state.manifest {
+            return Err(Invalid::Root.into());
+        }
+        let accounts = Vec::<Listing>::deserialize_reader(&mut proof)?;
+        if !accounts.is_sorted_by(|one, next| one.0 < next.0) {
+            return Err(Invalid::Order.into());
+        }
+        if accounts.iter().any(|it| it.0.is_weak()) {
+            return Err(Invalid::WeakKey.into());
+        }
+
+        let check_gap = |from: Option<Address>, to| match from {
+            Some(from) => first_between(&accounts, from, to).map(ReservesError::LeftOut),
+            None => None,
+        };
+        let mut holdings = vec![Holding::default(); accounts.len()];
+        let (mut last, mut gap) = (LOWEST, None);
+        for name in manifest {
+            let Some(chunk) = Option::<Vec<u8>>::deserialize_reader(&mut proof)? else {
+                gap = Some(last);
+                continue;
+            };
+            if Digest::of(&[&chunk]) != name {
+                return Err(Invalid::Root.into());
+            }
+            for row in decode_chunk(&chunk)? {
+                check_gap(gap.take(), row.address).map_or(Ok(()), Err)?;
+                last = row.address;
+                if let Ok(index) = accounts.binary_search_by_key(&last, |it| it.0) {
+                    holdings[index].balance += u128::from(row.balance);
+                    // An account's highest lane comes last.
+                    holdings[index].spendable =
+                        row.balance.saturating_sub(network.parameters().reserve);
+                }
+            }
+        }
+        check_gap(gap, HIGHEST).map_or(Ok(()), Err)?;
+        if proof.read(&mut [0])? > 0 {
+            return Err(ReservesError::Malformed);
+        }
+        Ok(Self {
+            checkpoint: checkpoint.into_inner(),
+            accounts,
+            holdings,
+        })
+    }
+}
