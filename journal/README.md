@@ -164,6 +164,8 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [The worst adversary that we could write](decisions/the-worst-adversary.md) | Floods hurt most, and a Byzantine validator that votes at all is helping. | Holds |
 | [The treasury across lanes](decisions/the-treasury-across-lanes.md) | How an exchange thaws without paying a held payout twice, and keeps a contest cheap. | Holds |
 | [Withdrawals in batches, from Python](decisions/withdrawals-in-batches.md) | Why one client was slow, and what shortened a capped run. | Partly holds |
+| [One keyring for a million accounts](decisions/the-keyring.md) | Paying once with any outbox, and one stream of deposits. | Holds |
+| [Leaving a stolen key, and proving reserves](decisions/stolen-keys-and-reserves.md) | Why a move has no id, and a proof uses a checkpoint. | Holds |
 | [Many subscribers, and many accounts](decisions/many-subscribers-and-accounts.md) | Who gives way at a full gateway, and one proof for 1,024 balances. | Partly holds |
 | [A shared send log](decisions/a-shared-send-log.md) | The merchant's log moves to a table outside its machine, so that twins and snapshots lose nothing. | Holds |
 | [The TypeScript wallet at a till](decisions/the-typescript-wallet-at-a-till.md) | Asking the shop, a payment that timed out, the wait before a thaw, and a long history. | Holds |

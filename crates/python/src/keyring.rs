@@ -38,6 +38,8 @@ impl Keyring {
         if (screen.iter().chain(&progress)).any(|hook| !hook.bind(py).is_callable()) {
             return Err(invalid("`screen` and `progress` are functions"));
         }
+        // Its files have threads of their own, which a fork would leave behind. This has any later fork refused.
+        wait(py, async {})?;
         let inner = py.detach(|| client::Keyring::open(&folder, client.0.clone(), passphrase));
         let mut inner = inner.map_err(failed)?;
         if let Some(screen) = screen {

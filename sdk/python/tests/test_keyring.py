@@ -43,7 +43,12 @@ def test_each_row_has_its_own_answer_and_a_restore_pays_none_again(tmp_path, phr
             paid, *refused = keyring.pay_all(rows)
             assert isinstance(paid, Transfer)
             codes = [(error.code, error.signed) for error in refused]
-            assert codes == [("invalid", False), ("insufficient_funds", False), ("invalid", False), ("key_reused", True)]
+            assert codes == [
+                ("invalid", False),
+                ("insufficient_funds", False),
+                ("invalid", False),
+                ("key_reused", True),
+            ]
             assert keyring.balances()[0].amount == 95
             answers.append(paid)
     assert answers[0] == answers[1]

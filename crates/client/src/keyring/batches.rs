@@ -27,7 +27,10 @@ pub struct Batches {
 type Outgoing = (SignedTransfer, u32, oneshot::Sender<()>);
 
 /// The batch that has yet to leave, which its task owns, and when the next may.
-struct Gathering<T>(Mutex<(Weak<Mutex<Option<Vec<T>>>>, Instant)>);
+struct Gathering<T>(Mutex<(Weak<Batch<T>>, Instant)>);
+
+/// It has nothing once it has left.
+type Batch<T> = Mutex<Option<Vec<T>>>;
 
 impl<T> Default for Gathering<T> {
     fn default() -> Self {

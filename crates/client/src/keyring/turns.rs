@@ -5,10 +5,13 @@ use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
 };
-use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
+use tokio::sync::OwnedMutexGuard;
+
+/// An account's turn, and how many have it or wait for it.
+type Queue = (Arc<tokio::sync::Mutex<()>>, usize);
 
 #[derive(Default)]
-pub struct Turns(Mutex<HashMap<u32, (Arc<Queue<()>>, usize)>>);
+pub struct Turns(Mutex<HashMap<u32, Queue>>);
 
 /// A place in an account's queue.
 pub struct Place<'a> {

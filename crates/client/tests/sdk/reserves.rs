@@ -7,8 +7,9 @@ use lantern_protocol::*;
 /// A checkpoint of the accounts with even seeds from 10 to 38, three rows to a chunk, and its chunks. Each holds 100 in each
 /// lane, and every third has two lanes.
 fn state(fake: &Fake) -> (Checkpoint, Manifest, Vec<Vec<u8>>) {
-    let lanes =
-        |seed: u8| (0..=u16::from(seed % 3 == 0)).map(move |it| key(seed).address().lane(it));
+    let lanes = |seed: u8| {
+        (0..=u16::from(seed.is_multiple_of(3))).map(move |it| key(seed).address().lane(it))
+    };
     let mut lanes = Vec::from_iter((10..40).step_by(2).flat_map(lanes));
     lanes.sort();
     let (mut writer, mut blobs) = (ChunkWriter::new(3), Vec::new());

@@ -143,7 +143,7 @@ class Wallet:
     def thaw(self, *, after_lost_device: bool = False, again: bool = False) -> list[Hold]:
         """Ends a contest between two copies of the key, as `lantern thaw` does, and returns what stays held."""
     def move_all(self, to: str) -> Moved:
-        """Leaves a stolen key: moves all that it can spend to `to`, which must be of a new phrase. It is safe to repeat."""
+        """Leaves a stolen key: moves all that it can spend to `to`, which must be of a new phrase."""
     def sweep(self, to: str) -> Moved:
         """Waits until more has arrived, and moves that. Call it in a loop."""
     def buy_depth(self, depth: int, *, at_most: int) -> None:
