@@ -1,6 +1,6 @@
 # Leaving a stolen key, and proving reserves
 
-> 2027-01-10. **Holds.**
+> 2027-01-10, `a19d410b`. **Holds.**
 
 ## A stolen key
 

@@ -1,6 +1,6 @@
 # One keyring for a million accounts
 
-> 2027-01-10. **Holds.**
+> 2027-01-10, `a19d410b`. **Holds.**
 
 A model that played an exchange's engineer made five wallets a second from Python, each a folder, and paid from 1,000 of them in an estimated 340 s. Of 98 feeds of 1,024 accounts, 16 worked.
 The aim was a million accounts in 2 GiB, open within two minutes, and 5,000 payments a second with a p99 within a second, through a kill.
