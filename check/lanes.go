@@ -9,30 +9,23 @@ import (
 	"sync"
 )
 
-const laneLength = 1 << 40
+const laneLength, laneCountersSize = 1 << 40, 97
 
 type (
 	LaneQuery struct {
 		Query
 		Lane uint16 `json:"lane"`
 	}
-	LaneProof struct {
-		ReadPlace
-		Witnesses []struct {
-			Signer   uint16
-			Counters struct {
-				LaneNext                uint64 `json:"lane_next"`
-				LaneBalance             uint64 `json:"lane_balance,string"`
-				LaneDebited             Wide   `json:"lane_debited"`
-				Next                    uint64
-				Credited, Debited, Paid Wide
-				Held                    uint64 `json:"held,string"`
-				Undecided               bool
-			}
-			Path      []Hash
-			Signature Signature
-		}
+	LaneCounters struct {
+		LaneNext                uint64 `json:"lane_next"`
+		LaneBalance             uint64 `json:"lane_balance,string"`
+		LaneDebited             Wide   `json:"lane_debited"`
+		Next                    uint64
+		Credited, Debited, Paid Wide
+		Held                    uint64 `json:"held,string"`
+		Undecided               bool
 	}
+	LaneProof = ProofOf[LaneCounters]
 	// LaneReading is what the proof of a read that names a lane comes to.
 	LaneReading struct {
 		LaneNext, Next          uint64
@@ -47,7 +40,7 @@ func (s Slot) count() uint64 { return s.Sequence % laneLength }
 func (r LaneReading) highest() uint64 { return r.Next / laneLength }
 
 func (c *Committee) VerifyLaneRead(q LaneQuery, p LaneProof) (LaneReading, error) {
-	if len(p.Witnesses) < quorum {
+	if !areEnough(c, p.Witnesses, p.isCompact) {
 		return LaneReading{}, errors.New("too few witnesses")
 	}
 	if err := c.mayAnswer(p.Committee); err != nil {
@@ -75,8 +68,9 @@ func (c *Client) ReadLane(account Address, lane uint64) (result LaneReading, ok 
 	var once sync.Once
 	query := LaneQuery{newQuery(account), uint16(lane)}
 	ok = c.persist("read", nil, int(query.Nonce[0]), func(ctx context.Context, g *Node) string {
-		var proof LaneProof
-		if reply := c.call(ctx, "read", nil, g, "/v1/reads/lane", query); !reply.into(&proof) {
+		reply := c.call(ctx, "read", nil, g, "/v1/reads/lane", query, formFor(query.Query)...)
+		proof, ok := proofIn[LaneCounters](reply, laneCountersSize)
+		if !ok {
 			return strings.Replace(reply.Code, "ok", "wrong", 1)
 		}
 		reading, err := c.VerifyLaneRead(query, proof)

@@ -145,6 +145,8 @@ pub fn json(bytes: &[u8]) {
         .as_ref()
         .map(use_entry);
     parsed::<ReadProof>(bytes).map(|proof| proof.verify(&NETWORK, &query()));
+    _ = CompactProof(bytes.into()).read(&NETWORK, &query());
+    _ = CompactProof(bytes.into()).read_lane(&NETWORK, &lane_query());
     parsed::<ManyProof>(bytes).map(|proof| proof.verify(&NETWORK, &many_query()));
     parsed::<ManyQuery>(bytes);
     parsed::<LaneProof>(bytes).map(|proof| proof.verify(&NETWORK, &lane_query()));

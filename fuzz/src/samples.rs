@@ -265,6 +265,8 @@ pub fn requests() -> Vec<Request> {
         Request::Read(read.clone()),
         Request::AwaitBarriers(barriers.collect()),
         Request::AwaitParts(vec![part_barrier()]),
+        Request::Attest(proposal(query())),
+        Request::AttestLanes(proposal(lane_query())),
         Request::Undecided(query(), Some(slot), Lineup::ZERO),
         Request::Credits(credits_query()),
         Request::Coverage,
@@ -474,15 +476,24 @@ fn part_barrier() -> Signed<PartBarrier> {
     signed(3, PartBarrier { barrier, waiting })
 }
 
+fn proposal<Q: Question>(query: Q) -> Proposal<Q::Counters> {
+    Proposal {
+        read: Read::new(vec![query]).id(),
+        counters: vec![(0, Default::default())],
+    }
+}
+
 fn read_replies() -> Vec<Reply> {
     let root = Digest::default();
+    let pushed = Box::new(Pushed {
+        from: START,
+        checkpoint: 0,
+        page: page(),
+        barriers: vec![(1, part_barrier().statement.barrier)],
+    });
     let others = [
-        Reply::Pushed(Box::new(Pushed {
-            from: START,
-            checkpoint: 0,
-            page: page(),
-            barriers: vec![(1, part_barrier().statement.barrier)],
-        })),
+        Reply::Pushed(pushed.clone()),
+        Reply::PushedParts(pushed, vec![(2, part_barrier().statement)]),
         Reply::PartBarrier(part_barrier()),
         Reply::PartResult(
             vec![None, Some(<_>::default())],

@@ -182,7 +182,7 @@ fn requests_keep_their_bytes() {
     let padding = Request::Padding(vec![0; 3]);
 
     let name = names!(Request: Claims Lodge LifeReport WantBallot UndecidedOrBlocked Coverage Compact ShortKey Shorten MayWait
-        AwaitParts Unseen
+        AwaitParts Unseen Attest AttestLanes
         Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
@@ -219,7 +219,7 @@ fn replies_keep_their_bytes() {
     };
     let replies = seeds("answer").map(|answer: ReplyFrame| answer.reply);
 
-    let name = names!(Reply: Claims Survey LifeReport PartBarrier PartResult PartLaneResult Pushed Coverage
+    let name = names!(Reply: Claims Survey LifeReport PartBarrier PartResult PartLaneResult Pushed PushedParts Coverage
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
         Page Entries Report Rejected Notices Timing SharedEntries LaneResult Lanes Spell

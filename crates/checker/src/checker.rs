@@ -92,7 +92,7 @@ impl Checker {
                     self.count(at, &header, &votes);
                 }
             }
-            Event::ReadBegan { .. } | Event::ReadEnded { .. } => {}
+            Event::ReadBegan { .. } | Event::ReadEnded { .. } | Event::CompactReadEnded { .. } => {}
             Event::Snapshot(..) if !share.is_first() => {}
             Event::Snapshot(validator, accounts) => {
                 let mut ledger = Ledger::new(crate::Comparison::Exact);
@@ -131,7 +131,10 @@ impl Checker {
             Event::ReadEnded {
                 query,
                 proof: Some(proof),
-            } => self.answer(at, query, proof, bounds),
+            } => self.answer(at, query, (proof, false), bounds),
+            Event::CompactReadEnded { query, proof } => {
+                self.answer(at, query, (proof, true), bounds)
+            }
             _ => unreachable!("only a read has bounds"),
         }
     }
@@ -284,7 +287,7 @@ impl Checker {
             .owe(transfer.slot(), Promise::Deliverable, &mut self.summary);
     }
 
-    fn answer(&mut self, at: Micros, query: &[u8; 48], proof: &[u8], bounds: &Bounds) {
+    fn answer(&mut self, at: Micros, query: &[u8; 48], proof: (&[u8], bool), bounds: &Bounds) {
         match reads::witnesses(&mut self.committee, query, proof) {
             Some(witnesses) => self
                 .reads

@@ -69,8 +69,11 @@ impl Committee {
     }
 
     pub fn quorum(&self) -> usize {
-        let size = self.keys[&0].len();
-        size - (size - 1) / 3
+        self.keys[&0].len() - self.faults()
+    }
+
+    pub fn faults(&self) -> usize {
+        (self.keys[&0].len() - 1) / 3
     }
 
     pub fn claim(

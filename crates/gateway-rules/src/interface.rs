@@ -6,9 +6,9 @@ use super::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Blocked, Certificate, Credits, CreditsQuery, DoubleVote, Equivocation, Inclusion,
-    LaneProof, LaneQuery, ManyProof, ManyQuery, Millis, Query, ReadProof, Receipt, Signed,
-    SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
+    Address, Blocked, Certificate, CompactProof, Credits, CreditsQuery, DoubleVote, Equivocation,
+    Inclusion, LaneProof, LaneQuery, ManyProof, ManyQuery, Millis, Query, ReadProof, Receipt,
+    Signed, SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
     api::{AccountView, Code, Delivered, Glance, LanesView, PaymentEvent, UndecidedQuery},
     wire::{ReplyFrame, RequestFrame},
 };
@@ -45,6 +45,9 @@ pub struct Settings {
     /// The most padding that is sent down each new link. TCP starts slowly, and on a far link would otherwise
     /// hold up the first second of a burst.
     pub padding_kib: usize,
+    /// A compact proof of a read that might be longer than this is first shortened, which takes another round trip.
+    #[serde(skip)]
+    pub proof_bytes: usize,
     /// How many shares of the window and of the queue each client gets. Any other client gets one.
     #[serde(skip)]
     pub weights: BTreeMap<Client, u32>,
@@ -80,6 +83,7 @@ impl Default for Settings {
             pending_hold_ms: 8_000,
             feed_sources: 4,
             padding_kib: 2048,
+            proof_bytes: 8 << 10,
             weights: BTreeMap::new(),
             siblings: 0,
             genesis_state: None,
@@ -148,6 +152,10 @@ pub enum Call {
     ReadMany(ManyQuery),
     /// Read an account and one of its lanes from a quorum.
     LaneRead(LaneQuery),
+    /// As [`Call::Read`], but it ends in a [`Response::Compact`].
+    CompactRead(Query),
+    /// Likewise for a [`Call::LaneRead`].
+    CompactLaneRead(LaneQuery),
     /// Take the validators' word on an account's lanes.
     Lanes(Address),
     /// Take the nearest validators' word on an account's next slot.
@@ -163,6 +171,7 @@ impl Call {
     pub(super) fn cost(&self, size: usize) -> u64 {
         match self {
             Self::Read(_) | Self::LaneRead(_) => cost::READ,
+            Self::CompactRead(_) | Self::CompactLaneRead(_) => cost::READ,
             Self::ReadMany(query) => cost::READ + query.accounts.len() as u64 / cost::LISTED,
             Self::AccountInfo(_) | Self::Lanes(_) => {
                 cost::ACCOUNT_INFO * size.div_ceil(ACCOUNT_INFO_FANOUT) as u64
@@ -192,6 +201,7 @@ pub enum Response {
     Read(ReadProof),
     ReadMany(ManyProof),
     LaneRead(LaneProof),
+    Compact(CompactProof),
     Lanes(Arc<LanesView>),
     Glance(Glance),
     Undecided(Vec<Signed<UndecidedPage>>),

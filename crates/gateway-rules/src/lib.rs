@@ -72,7 +72,7 @@ use lantern_safety::Instant;
 use lookups::Asker;
 use pool::Submitter;
 use quorum_calls::QuorumCalls;
-use reads::{Reads, Wanted};
+use reads::{Form, Reads, Wanted};
 use std::sync::Arc;
 use submit::Submit;
 
@@ -424,13 +424,23 @@ impl Gateway {
                 (self.quorum_calls).look(context, client, ticket, Request::Lanes(address))
             }
             Call::LaneRead(query) => {
-                self.lane_reads
-                    .call(context, client, Wanted::One(query), ticket)
+                (self.lane_reads).call(context, client, (Wanted::One(query), Form::Full), ticket)
             }
-            Call::Read(query) => self.reads.call(context, client, Wanted::One(query), ticket),
+            Call::CompactLaneRead(query) => {
+                (self.lane_reads).call(context, client, (Wanted::One(query), Form::Compact), ticket)
+            }
+            Call::Read(query) => {
+                self.reads
+                    .call(context, client, (Wanted::One(query), Form::Full), ticket)
+            }
+            Call::CompactRead(query) => {
+                self.reads
+                    .call(context, client, (Wanted::One(query), Form::Compact), ticket)
+            }
             Call::ReadMany(query) => {
                 let wanted = Wanted::List(query.queries().into());
-                self.reads.call(context, client, wanted, ticket)
+                self.reads
+                    .call(context, client, (wanted, Form::Full), ticket)
             }
             Call::Credits(query) => {
                 self.quorum_calls

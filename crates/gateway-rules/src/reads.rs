@@ -16,10 +16,13 @@
 //! Anyone can pile up locks on an account, and then read it. So validators give a slow read its barriers and results in part,
 //! and each caller is answered as soon as a quorum has answered its own query. The gateway need not find out who is to blame.
 //!
+//! A caller that takes a compact proof needs only `f + 1` results that agree (`compacting.rs`).
+//!
 //! In a backlog a read takes longer than a caller can be kept waiting, and one that began again at
 //! each retry would never end. So a read goes on after its callers have timed out, and answers them
 //! when they ask again. Its proofs are as fresh as any, since each signs its reader's nonce.
 
+mod compacting;
 mod kinds;
 mod renewal;
 mod results;
@@ -35,6 +38,7 @@ use super::{
     relay,
     tuning::{flow::CALM_INTERVAL, reads as tuning},
 };
+use compacting::Compacting;
 use kinds::Kind;
 use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
@@ -45,15 +49,23 @@ use lantern_protocol::{
 use lantern_safety::{Duration, Instant};
 use results::Results;
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
 };
 use waiting::{Asked, Waiting};
+
+/// The kind of proof that a caller wants.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Form {
+    Full,
+    /// It has only one query.
+    Compact,
+}
 
 /// Who wants a query answered.
 #[derive(Clone, Copy)]
 pub enum Reader {
-    Caller(Ticket),
+    Caller(Ticket, Form),
     /// The feed needs no proof. It only needs to know which validators have answered.
     Audit(AuditId),
     /// The pool needs to know only that a quorum has.
@@ -93,13 +105,16 @@ struct OpenRead<Q: Kind> {
     /// When to ask for those.
     parts_at: Option<Instant>,
     results: Results<Q>,
+    compacting: Compacting<Q>,
+    /// Whether any proof may need a quorum's trees, so that each result is checked as it comes.
+    checks_all: bool,
 }
 
 pub struct Reads<Q: Kind = Query> {
     waiting: Waiting<Q>,
     open: BTreeMap<RequestId, OpenRead<Q>>,
     /// Who is owed an answer. The first read to prove the query gives it.
-    callers: BTreeSet<(Wanted<Q>, Ticket)>,
+    callers: BTreeMap<(Wanted<Q>, Ticket), Form>,
     /// The queries that were proved after their callers timed out, each with its read and its span.
     late: BTreeMap<Wanted<Q>, (RequestId, usize)>,
     pace: Pace,
@@ -113,7 +128,7 @@ impl<Q: Kind> Reads<Q> {
         Self {
             waiting: Waiting::new(),
             open: BTreeMap::new(),
-            callers: BTreeSet::new(),
+            callers: BTreeMap::new(),
             late: BTreeMap::new(),
             pace: Pace::new(interval, tuning::FULL_RATE),
             ended: Vec::new(),
@@ -125,7 +140,7 @@ impl<Q: Kind> Reads<Q> {
     }
 
     pub fn awaits(&self, id: RequestId) -> bool {
-        self.open.contains_key(&id)
+        self.open.contains_key(&id) || self.open.values().any(|open| open.compacting.awaits(id))
     }
 
     /// Takes a caller's query, which it may have asked before.
@@ -133,14 +148,16 @@ impl<Q: Kind> Reads<Q> {
         &mut self,
         context: &mut Context,
         client: Client,
-        wanted: Wanted<Q>,
+        (wanted, form): (Wanted<Q>, Form),
         ticket: Ticket,
     ) {
         if let Some(&(id, span)) = self.late.get(&wanted) {
-            context.answer(ticket, Ok(self.open[&id].proof(context, span)));
+            let open = self.open.get_mut(&id).expect("a late read is kept");
+            let proof = open.proof(context, span, form);
+            context.answer(ticket, Ok(proof));
         } else {
-            self.callers.insert((wanted.clone(), ticket));
-            self.ask(context, client, wanted, Reader::Caller(ticket));
+            self.callers.insert((wanted.clone(), ticket), form);
+            self.ask(context, client, wanted, Reader::Caller(ticket, form));
         }
     }
 
@@ -167,6 +184,9 @@ impl<Q: Kind> Reads<Q> {
         reply: Reply,
     ) -> Vec<AuditId> {
         let Some(open) = self.open.get_mut(&id).filter(|open| !open.is_late(context)) else {
+            if let Some(open) = self.open.values_mut().find(|it| it.compacting.awaits(id)) {
+                open.compacting.hear(from, id, reply);
+            }
             return Vec::new();
         };
 
@@ -179,6 +199,10 @@ impl<Q: Kind> Reads<Q> {
                     && answer.1.signer == from
                     && open.results.add(&open.read, answer)
                 {
+                    open.compacting.has_news = true;
+                    if open.checks_all {
+                        open.results.check_all(&open.read);
+                    }
                     let answered = (open.audits())
                         .filter(|(span, _)| open.results.has_answered(from, &open.spans[*span].1));
                     let audits = answered.map(|(_, audit)| audit).collect();
@@ -195,27 +219,35 @@ impl<Q: Kind> Reads<Q> {
 
     /// Answers the callers of those of a read's queries that a quorum has answered.
     fn answer(&mut self, context: &mut Context, id: RequestId) {
-        let open = &self.open[&id];
-        for (span, (wanted, leaves)) in open.spans.iter().enumerate() {
-            if open.results.witnesses(leaves) < context.network.quorum() {
+        let open = self.open.get_mut(&id).expect("it is open");
+        let is_late = open.is_late(context);
+        for span in 0..open.spans.len() {
+            let reader = open.readers.get(span).map(|it| it.reader);
+            if matches!(reader, Some(Reader::Caller(_, Form::Compact)))
+                || open.results.witnesses(&open.spans[span].1) < context.network.quorum()
+            {
                 continue;
             }
-            if let Some(Reader::Pool(read)) = open.readers.get(span).map(|it| it.reader) {
+            if let Some(Reader::Pool(read)) = reader {
                 self.ended.push(read);
             }
-            let same_query = (wanted.clone(), Ticket::MIN)..=(wanted.clone(), Ticket::MAX);
-            for (_, ticket) in self.callers.extract_if(same_query, |_| true) {
-                context.answer(ticket, Ok(open.proof(context, span)));
+            if !open.checks_all {
+                continue;
             }
-            if open.is_late(context) {
-                self.late.insert(wanted.clone(), (id, span));
+            let wanted = open.spans[span].0.clone();
+            for ((_, ticket), form) in self.callers.extract_if(callers_of(&wanted), |_, _| true) {
+                let proof = open.proof(context, span, form);
+                context.answer(ticket, Ok(proof));
+            }
+            if is_late {
+                self.late.insert(wanted, (id, span));
             }
         }
     }
 
     fn fail(&mut self, context: &mut Context, Asked { wanted, reader }: Asked<Q>, code: Code) {
-        if let Reader::Caller(ticket) = reader
-            && self.callers.remove(&(wanted, ticket))
+        if let Reader::Caller(ticket, _) = reader
+            && self.callers.remove(&(wanted, ticket)).is_some()
         {
             context.answer(ticket, Err(code.into()));
         }
@@ -225,8 +257,18 @@ impl<Q: Kind> Reads<Q> {
         let mut timed_out = Vec::new();
         let mut ended = Vec::new();
         for (&id, open) in &mut self.open {
-            if context.now >= open.started + tuning::CALLER_TIMEOUT {
+            let read = (&open.read, open.digest);
+            for (leaf, proof) in open.compacting.advance(context, read, &mut open.results) {
+                let wanted = Wanted::One(open.read.queries[leaf]);
+                let takes_it = |_: &_, form: &mut Form| *form == Form::Compact;
+                for ((_, ticket), _) in self.callers.extract_if(callers_of(&wanted), takes_it) {
+                    context.answer(ticket, Ok(Response::Compact(proof.clone())));
+                }
+            }
+            if context.now >= open.started + tuning::CALLER_TIMEOUT && !open.readers.is_empty() {
                 timed_out.append(&mut open.readers);
+                (open.compacting, open.checks_all) = (Compacting::new([].into_iter()), true);
+                open.results.check_all(&open.read);
             }
             if open.has_ended(context) {
                 ended.push(id);
@@ -244,9 +286,21 @@ impl<Q: Kind> Reads<Q> {
         }
 
         let is_due = !self.waiting.is_empty() && context.now >= self.due(context);
-        if is_due && context.peers.has_quorum() && self.make_room() {
+        if (is_due || self.may_hurry(context)) && context.peers.has_quorum() && self.make_room() {
             self.start(context);
         }
+    }
+
+    /// Whether a read may start before its time. A full one gains nothing by waiting, so it may while validators keep up, and a
+    /// quarter of the places are free.
+    fn may_hurry(&self, context: &Context) -> bool {
+        let is_overdue = |open: &OpenRead<Q>| {
+            context.now >= open.started + tuning::PARTS_AFTER
+                && open.results.heard() < context.network.quorum()
+        };
+        self.waiting.are_many()
+            && self.open.len() < tuning::MAX_OPEN * 3 / 4
+            && !self.open.values().any(is_overdue)
     }
 
     /// Starts a read of the queries that wait.
@@ -262,7 +316,12 @@ impl<Q: Kind> Reads<Q> {
         let lineup = context.lineups.current().clone();
         let read = Read { queries, lineup };
         let id = context.ask_all(Q::request(read.clone()));
+        let wants =
+            |form| move |it: &&Asked<Q>| matches!(it.reader, Reader::Caller(_, own) if own == form);
+        let compact = (readers.iter().zip(&spans)).filter(|(it, _)| wants(Form::Compact)(it));
         let open = OpenRead {
+            compacting: Compacting::new(compact.map(|(_, (_, leaves))| leaves.start)),
+            checks_all: readers.iter().any(|it| wants(Form::Full)(&it)),
             digest: read.id(),
             refusals: renewal::Refusals::default(),
             read,
@@ -325,12 +384,17 @@ impl<Q: Kind> Reads<Q> {
     }
 }
 
+/// The keys of all the callers that want the same.
+fn callers_of<Q: Kind>(wanted: &Wanted<Q>) -> RangeInclusive<(Wanted<Q>, Ticket)> {
+    (wanted.clone(), Ticket::MIN)..=(wanted.clone(), Ticket::MAX)
+}
+
 impl<Q: Kind> OpenRead<Q> {
     fn audits(&self) -> impl Iterator<Item = (usize, AuditId)> {
         let readers = self.readers.iter().enumerate();
         readers.filter_map(|(span, asked)| match asked.reader {
             Reader::Audit(audit) => Some((span, audit)),
-            Reader::Caller(_) | Reader::Pool(_) => None,
+            Reader::Caller(..) | Reader::Pool(_) => None,
         })
     }
 
@@ -377,7 +441,8 @@ impl<Q: Kind> OpenRead<Q> {
         if context.now >= self.started + READ_LIFETIME {
             return true;
         }
-        if self.is_late(context) || self.results.whole() < context.network.quorum() {
+        let is_proved = self.results.whole() >= context.network.quorum();
+        if self.is_late(context) || !is_proved || !self.compacting.is_done() {
             return false;
         }
 
@@ -500,9 +565,16 @@ impl<Q: Kind> OpenRead<Q> {
         }
     }
 
-    fn proof(&self, context: &Context, span: usize) -> Response {
+    /// The proof of a span that a quorum has answered, by results that have been checked.
+    fn proof(&mut self, context: &Context, span: usize, form: Form) -> Response {
         let quorum = context.network.quorum();
         match &self.spans[span] {
+            (_, leaves) if form == Form::Compact => {
+                let proof = self
+                    .results
+                    .compact(&context.network, &self.read, leaves.start);
+                Response::Compact(proof.expect("a quorum is enough"))
+            }
             (Wanted::One(_), leaves) => self.results.proof(&self.read, leaves.start, quorum),
             (Wanted::List(_), leaves) => self.results.list_proof(&self.read, leaves, quorum),
         }

@@ -465,6 +465,9 @@ pub mod reads {
     /// Validators that have given no barrier by then are asked for one in part. A lock is finished sooner as a rule.
     pub const PARTS_AFTER: Duration = Duration(600);
 
+    /// How long a proposal has, before its queries get long proofs: a round trip across the world, and a sync.
+    pub const PROPOSAL_TIMEOUT: Duration = Duration(300);
+
     /// A read takes two round trips. After this long it counts as slow, and is sent again.
     pub const ASK_AGAIN_AFTER: Duration = Duration(1_500);
 

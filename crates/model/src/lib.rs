@@ -6,6 +6,7 @@
 //!
 //! - [`payments`] has voting, settling, finishing, reads, restarts and recovery.
 //! - [`parts`] has a read whose queries are answered apart.
+//! - [`proposals`] has the counters that may witness a read, and how many must.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
 //! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.
@@ -47,6 +48,7 @@ pub mod moves;
 pub mod names;
 pub mod parts;
 pub mod payments;
+pub mod proposals;
 pub mod rivals;
 pub mod rosters;
 pub mod send_log;
@@ -107,6 +109,7 @@ impl Searchable for anchor::Scenario {}
 impl Searchable for moves::Scenario {}
 impl Searchable for parts::Scenario {}
 impl Searchable for payments::Scenario {}
+impl Searchable for proposals::Scenario {}
 impl Searchable for checkpoints::Scenario {}
 impl Searchable for denials::Scenario {}
 impl Searchable for doubt::Scenario {}

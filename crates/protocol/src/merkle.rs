@@ -99,6 +99,12 @@ pub fn climb_range(
     edges.next().is_none().then_some(nodes[0])
 }
 
+/// How long the path is from leaf `index` of `leaves`.
+pub(crate) fn depth(index: u32, leaves: u32) -> usize {
+    let has_sibling = |height: &u32| (index >> height) ^ 1 < leaves.div_ceil(1 << height);
+    (0..u32::BITS).filter(has_sibling).count()
+}
+
 /// The root that `path` leads to from leaf `index` of `leaves`, unless it has the wrong length.
 pub fn climb(leaf: Digest, mut index: u32, mut leaves: u32, path: &[Digest]) -> Option<Digest> {
     let mut hash = (index < leaves).then_some(leaf)?;

@@ -3,7 +3,7 @@
 //! Work takes no time here, so a committee of 100 needs one core, and the figures show only what the rules wait for.
 //! [`SETTINGS`] has the names. Each region has a gateway.
 
-use lantern_gateway_rules::{Call, Effect, Gateway, Input, Settings};
+use lantern_gateway_rules::{Call, Effect, Gateway, Input, Response, Settings};
 use lantern_protocol::{
     Millis, Nonce, Parameters, Query, SignedTransfer, ValidatorId, Verify,
     wire::{Reply, Request},
@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use std::collections::BTreeMap;
 
 /// Each with its default. From `payments` on, they are rates a second.
-const SETTINGS: [(&str, usize); 13] = [
+const SETTINGS: [(&str, usize); 15] = [
     ("seed", 0),
     ("seconds", 10),
     ("validators", 31),
@@ -25,6 +25,9 @@ const SETTINGS: [(&str, usize); 13] = [
     // The ms that their requests wait there at least, and between its ticks.
     ("lag", 600),
     ("tick", 300),
+    // Whether readers take compact proofs, and from what length those are shortened.
+    ("compact", 1),
+    ("proof_bytes", 8 << 10),
     ("payments", 500),
     ("reads", 100),
     // Honest senders that reach 40% of the validators, and vanish.
@@ -57,10 +60,12 @@ struct Run {
     next_ticket: u64,
     /// Each read's query, to ask again if the gateway gives up.
     queries: BTreeMap<u64, Query>,
-    /// When each began. An abandoned transfer has its sender, and the validator at which it is watched.
-    reading: BTreeMap<u64, Millis>,
+    /// When each began, and whether a read is of a shop. An abandoned transfer has its sender, and the validator at which it is watched.
+    reading: BTreeMap<u64, (Millis, bool)>,
     abandoned: Vec<(Millis, usize, ValidatorId)>,
-    read_times: Vec<Millis>,
+    /// Of quiet accounts, and of shops.
+    read_times: [Vec<Millis>; 2],
+    proof_lengths: Vec<usize>,
     abandoned_times: Vec<Millis>,
 }
 
@@ -136,18 +141,28 @@ fn main() {
         }
     }
     assert_eq!(run.cluster.violations(), [""; 0]);
+    run.proof_lengths.sort_unstable();
+    if let Some(last) = run.proof_lengths.len().checked_sub(1) {
+        let [p50, p99] = [50, 99].map(|percent| run.proof_lengths[last * percent / 100]);
+        println!("proofs: p50 {p50}, p99 {p99} bytes");
+    }
+    let [quiet, shops] = run.read_times.clone().map(|times| summary(times, 0));
+    println!("quiet accounts: {quiet}; shops: {shops}");
     println!(
         "reads: {}; abandoned: {}",
-        summary(run.read_times, run.reading.len()),
+        summary(run.read_times.concat(), run.reading.len()),
         summary(run.abandoned_times, run.abandoned.len())
     );
 }
 
-fn read(ticket: u64, query: Query) -> Input {
+fn read(ticket: u64, query: Query, is_compact: bool) -> Input {
     Input::Call {
         client: ticket,
         ticket,
-        call: Call::Read(query),
+        call: match is_compact {
+            true => Call::CompactRead(query),
+            false => Call::Read(query),
+        },
     }
 }
 
@@ -162,7 +177,7 @@ fn summary(mut times: Vec<Millis>, unfinished: usize) -> String {
 
 impl Run {
     fn new(settings: BTreeMap<String, usize>) -> Self {
-        let senders: usize = SETTINGS[7..].iter().map(|(name, _)| settings[*name]).sum();
+        let senders: usize = SETTINGS[9..].iter().map(|(name, _)| settings[*name]).sum();
         let wallets = (senders + 100) * (settings["seconds"] + WARM_UP as usize / 1_000);
         let balances = vec![1_000; wallets];
         let founding = Founding::new(settings["validators"], &balances, Parameters::default());
@@ -197,7 +212,11 @@ impl Run {
         let mut four = || [(); 4].map(|()| cluster.add_client()).to_vec();
         let (listed, strangers) = (four(), [four(), four()]);
         listed.iter().for_each(|&party| cluster.list(party));
-        let gateway = || Gateway::new(network.clone(), Settings::default(), seed);
+        let tuning = Settings {
+            proof_bytes: settings["proof_bytes"],
+            ..Settings::default()
+        };
+        let gateway = || Gateway::new(network.clone(), tuning.clone(), seed);
         Self {
             gateways: listed.iter().map(|&party| (party, gateway())).collect(),
             dice: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -210,7 +229,8 @@ impl Run {
             queries: BTreeMap::new(),
             reading: BTreeMap::new(),
             abandoned: Vec::new(),
-            read_times: Vec::new(),
+            read_times: Default::default(),
+            proof_lengths: Vec::new(),
             abandoned_times: Vec::new(),
         }
     }
@@ -244,7 +264,8 @@ impl Run {
             nonce: Nonce(self.dice.random()),
             account: self.cluster.founding.address(wallet),
         };
-        let ticket = self.call(gateway, |ticket| read(ticket, query));
+        let is_compact = self.settings["compact"] > 0;
+        let ticket = self.call(gateway, |ticket| read(ticket, query, is_compact));
         self.queries.insert(ticket, query);
         ticket
     }
@@ -264,7 +285,8 @@ impl Run {
             // One read in six is of a shop.
             let (gateway, drawn) = (self.below(4), self.below(6 * SHOPS));
             let ticket = self.read(gateway, if drawn < SHOPS { drawn } else { wallet });
-            (self.reading).extend(is_timed.then_some((ticket, self.cluster.now())));
+            (self.reading)
+                .extend(is_timed.then_some((ticket, (self.cluster.now(), drawn < SHOPS))));
             if self.settings["pile"] > 0 {
                 self.read(gateway, SHOPS);
             }
@@ -320,13 +342,21 @@ impl Run {
                 match effect {
                     Effect::Send { to, ask } => self.cluster.send(party, to, &ask),
                     Effect::Answered { ticket, result } if result.is_ok() => {
-                        let began = self.reading.remove(&ticket);
-                        (self.read_times).extend(began.map(|began| self.cluster.now() - began));
+                        let Some((began, is_shop)) = self.reading.remove(&ticket) else {
+                            continue;
+                        };
+                        self.read_times[usize::from(is_shop)].push(self.cluster.now() - began);
+                        if let Ok(Response::Compact(proof)) = result {
+                            self.proof_lengths.push(proof.0.len());
+                        }
                     }
                     Effect::Answered { ticket, .. }
                         if let Some(&query) = self.queries.get(&ticket) =>
                     {
-                        gateway.handle(self.cluster.time(party), read(ticket, query))
+                        gateway.handle(
+                            self.cluster.time(party),
+                            read(ticket, query, self.settings["compact"] > 0),
+                        )
                     }
                     _ => {}
                 }

@@ -310,7 +310,7 @@ impl Validator {
             if self.pusher.is_due(replica.now().steady)
                 && let Some(barriers) = self.reads.take_new_barriers(replica)
             {
-                self.pusher.push(replica, net, &barriers);
+                self.pusher.push(replica, net, barriers);
             }
             self.checkpoints.tick(replica, net, follower);
         }
@@ -342,8 +342,11 @@ impl Validator {
                 self.finisher.on_vote(replica, net, header, vote, &refusals)
             }
             Reply::Pushed(mut pushed) => {
-                self.reads
-                    .on_pushed(peer, std::mem::take(&mut pushed.barriers));
+                self.reads.on_pushed(peer, &mut pushed, Vec::new());
+                follower.on_pushed(replica, peer, *pushed)
+            }
+            Reply::PushedParts(mut pushed, parts) => {
+                self.reads.on_pushed(peer, &mut pushed, parts);
                 follower.on_pushed(replica, peer, *pushed)
             }
             Reply::Page(page) => follower.on_page(replica, peer, id, *page),

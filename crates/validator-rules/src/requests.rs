@@ -168,6 +168,8 @@ impl Validator {
             }
             Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
             Request::AwaitParts(parts) => self.reads.on_parts(to, parts),
+            Request::Attest(it) => self.reads.on_proposal(replica, net, to, &it)?,
+            Request::AttestLanes(it) => self.reads.on_lane_proposal(replica, net, to, &it)?,
             Request::Credits(query) => self.reads.on_credits(replica, net, to, &query)?,
             Request::Undecided(query, after, ref lineup)
             | Request::UndecidedOrBlocked(query, after, ref lineup) => {

@@ -84,9 +84,12 @@ function send(
   });
 }
 
-async function answerOf<T>(response: Response): Promise<T> {
-  if (response.status === 200 && response.headers.get("content-type") === BINARY)
-    return decodeReceipt(await bytesOf(response)) as T;
+/** What makes an answer of its binary form. */
+type Decode<T> = (bytes: Uint8Array) => T;
+
+async function answerOf<T>(response: Response, decode?: Decode<T>): Promise<T> {
+  if (decode && response.status === 200 && response.headers.get("content-type") === BINARY)
+    return decode(await bytesOf(response));
 
   if (response.status === 426) throw new KeysChanged("validators' keys have changed");
 
@@ -175,9 +178,13 @@ export class Gateways {
     return this.#request(url, this.headers(url), signal, body);
   }
 
-  /** The same, for a route that gives a receipt. A gateway that answers in JSON all the same is understood. */
+  /** The same, for a route that has a binary form. A gateway that answers in JSON all the same is understood. */
+  requestBinary<T>(url: string, decode: Decode<T>, signal: AbortSignal, body?: unknown): Promise<T> {
+    return this.#request(url, { ...this.headers(url), accept: BINARY }, signal, body, decode);
+  }
+
   requestReceipt(url: string, signal: AbortSignal, body?: unknown): Promise<Receipt> {
-    return this.#request(url, { ...this.headers(url), accept: BINARY }, signal, body);
+    return this.requestBinary(url, decodeReceipt, signal, body);
   }
 
   /** `url`, which now says that keys are known to have changed, if they have. */
@@ -281,9 +288,10 @@ export class Gateways {
     headers: Record<string, string>,
     signal: AbortSignal,
     body?: unknown,
+    decode?: Decode<T>,
   ): Promise<T> {
     await this.#network.loaded();
-    const ask = () => this.#exchange<T>(this.knowing(url), headers, signal, body);
+    const ask = () => this.#exchange<T>(this.knowing(url), headers, signal, body, decode);
     const answer = await ask().catch((error) => {
       if (!(error instanceof KeysChanged)) throw error;
       return this.followRosters(url, signal).then(ask);
@@ -301,9 +309,14 @@ export class Gateways {
     headers: Record<string, string>,
     signal: AbortSignal,
     body?: unknown,
+    decode?: Decode<T>,
   ): Promise<T> {
     const [, silence] = this.#serverOf(url);
-    return silence.outlast((it) => send(url, headers, it, body), answerOf<T>, signal);
+    return silence.outlast(
+      (it) => send(url, headers, it, body),
+      (it) => answerOf(it, decode),
+      signal,
+    );
   }
 
   /** It rejects only if there is no answer. */

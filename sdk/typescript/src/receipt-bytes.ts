@@ -22,7 +22,7 @@ export class Reader {
   }
 
   take(size: number): Uint8Array {
-    demand(size <= this.#rest.length, "the receipt is cut short");
+    demand(size <= this.#rest.length, "the bytes are cut short");
     const taken = this.#rest.subarray(0, size);
     this.#rest = this.#rest.subarray(size);
     return taken;

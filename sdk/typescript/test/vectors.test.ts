@@ -19,7 +19,8 @@ import { decodeReceipt } from "../src/receipt-bytes.ts";
 import { verifyManyRead } from "../src/read-many.ts";
 import { verifyBundle } from "../src/receipt.ts";
 import { Signer } from "../src/signer.ts";
-import { verifyRead, verifyUndecided } from "../src/read.ts";
+import { CompactProof } from "../src/read-bytes.ts";
+import { COUNTERS, LANE_COUNTERS, verifyLaneRead, verifyRead, verifyUndecided } from "../src/read.ts";
 import { transferBytes, verifyEquivocation } from "../src/transfer.ts";
 import { certify } from "./support/fake.ts";
 import { alice, bob, network, vectors } from "./support/vectors.ts";
@@ -174,6 +175,22 @@ test("reads", () => {
   }
   for (const { name, json } of vectors.bad_reads)
     assert.throws(() => verifyRead(network, vectors.query, json), INVALID, name);
+});
+
+test("compact reads", () => {
+  const { good, bad, lane } = vectors.compact_reads;
+  const verify = (bytes: string, query = vectors.query) =>
+    verifyRead(network, query, new CompactProof(hexToBytes(bytes), COUNTERS, 4));
+  for (const { name, bytes, result, balance } of good) {
+    const [credited, debited] = [BigInt(result.credited), BigInt(result.debited)];
+    assert.deepEqual(verify(bytes), { ...result, credited, debited, amount: BigInt(balance) }, name);
+    assert.throws(() => verify(bytes, { ...vectors.query, nonce: "00".repeat(16) }), INVALID, name);
+  }
+  for (const { name, bytes } of bad) assert.throws(() => verify(bytes), INVALID, name);
+
+  const { query, proof } = vectors.lanes[1];
+  const read = (it: typeof proof) => verifyLaneRead(network, query, query.lane, it);
+  assert.deepEqual(read(new CompactProof(hexToBytes(lane), LANE_COUNTERS, 4)), read(proof));
 });
 
 test("the undecided list is the union of a quorum of pages, as far as all of them reach", () => {

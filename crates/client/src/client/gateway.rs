@@ -60,6 +60,12 @@ pub fn keep_weightier(kept: &mut Hint, new: Hint) {
     }
 }
 
+/// An answer, in the form that it came in.
+pub enum Form<T> {
+    Binary(Vec<u8>),
+    Json(T),
+}
+
 #[derive(Clone, Debug)]
 pub struct Gateway {
     pub url: Arc<str>,
@@ -150,19 +156,26 @@ impl Gateway {
         self.receipt(self.posting("/v1/transfers", signed)).await
     }
 
-    /// Sends a `request` for a receipt, in the binary form. A gateway that answers in JSON all the same is understood.
+    /// Sends a `request` for a receipt, in the binary form.
     pub async fn receipt(&self, request: RequestBuilder) -> Result<Receipt, Miss> {
+        match self.binary(request).await? {
+            Form::Binary(bytes) => decode(&bytes).map_err(|_| self.lied("it is malformed")),
+            Form::Json(receipt) => Ok(receipt),
+        }
+    }
+
+    /// Sends a `request` for an answer in the binary form. A gateway that answers in JSON all the same is understood.
+    pub async fn binary<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<Form<T>, Miss> {
         let response = self
             .send(request.header(ACCEPT, BINARY), StatusCode::OK)
             .await?;
-        if response
-            .headers()
-            .get(CONTENT_TYPE)
-            .is_none_or(|kind| kind != BINARY)
-        {
-            return self.body(response).await;
+        match response.headers().get(CONTENT_TYPE) {
+            Some(kind) if kind == BINARY => self.bytes(response).await.map(Form::Binary),
+            _ => self.body(response).await.map(Form::Json),
         }
-        decode(&self.bytes(response).await?).map_err(|_| self.lied("it is malformed"))
     }
 
     /// A `GET` of `path`, still to be sent.

@@ -4,13 +4,13 @@
 
 use super::{
     Client,
-    gateway::{Gateway, Miss},
+    gateway::{Form, Gateway, Miss},
 };
 use crate::Error;
 use futures_util::{StreamExt as _, TryStreamExt as _, future::join_all, stream};
 use lantern_protocol::{
-    Address, Balance, MAX_QUERIES, MAX_RUN, ManyProof, ManyQuery, Nonce, Query, ReadProof, Signed,
-    SignedTransfer, Slot, Undecided, UndecidedPage, Verify as _,
+    Address, Balance, CompactProof, MAX_QUERIES, MAX_RUN, ManyProof, ManyQuery, Nonce, Query,
+    ReadProof, Signed, SignedTransfer, Slot, Undecided, UndecidedPage, Verify as _,
     api::{AccountView, UndecidedQuery},
 };
 use std::{
@@ -54,7 +54,18 @@ impl Client {
             nonce: Nonce::knowing_lanes(lantern_protocol::entropy::fresh()),
             account,
         };
-        Ok(self.prove(query).await?.0)
+        let (query, network) = (&query, &self.network);
+        let attempt = |gateway: Gateway| async move {
+            let request = gateway.posting("/v1/reads", query);
+            match gateway.binary::<ReadProof>(request).await? {
+                Form::Json(proof) => gateway.check(|| proof.verify(network, query)).await,
+                Form::Binary(bytes) => {
+                    let proof = CompactProof(bytes);
+                    Ok(gateway.check(|| proof.read(network, query)).await?.0)
+                }
+            }
+        };
+        (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
     }
 
     /// A quorum read of each of `accounts`, in their order. Each 1,024 share one request and one set of signatures, and the
@@ -87,7 +98,7 @@ impl Client {
         (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
     }
 
-    /// Answers `query`, whose nonce must be new, and keeps the proof, for a machine with no network to check.
+    /// Answers `query`, whose nonce must be new, with the witnesses of a whole quorum.
     pub(crate) async fn prove(&self, query: Query) -> Result<(Balance, ReadProof), Error> {
         let attempt = |gateway: Gateway| async move {
             let proof: ReadProof = gateway.post("/v1/reads", &query).await?;

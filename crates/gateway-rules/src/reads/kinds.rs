@@ -2,8 +2,8 @@
 
 use crate::Response;
 use lantern_protocol::{
-    Counters, Digest, LaneCounters, LaneProof, LaneQuery, LaneWitness, ManyProof, Query, Question,
-    Read, ReadProof, Signature, Signed, ValidatorId, Witness,
+    Counters, Digest, LaneCounters, LaneProof, LaneQuery, LaneWitness, ManyProof, Proposal, Query,
+    Question, Read, ReadProof, Signature, Signed, ValidatorId, Witness,
     wire::{Reply, Request},
 };
 
@@ -18,6 +18,8 @@ pub type Answer<Q> = (
 
 pub trait Kind: Question {
     fn request(read: Read<Self>) -> Request;
+
+    fn attest(proposal: Proposal<Self::Counters>) -> Request;
 
     /// The result in `reply`, if it is of this kind.
     fn result_in(reply: Reply) -> Option<Answer<Self>>;
@@ -50,6 +52,10 @@ impl Kind for Query {
 
     fn request(read: Read) -> Request {
         Request::Read(read)
+    }
+
+    fn attest(proposal: Proposal<Counters>) -> Request {
+        Request::Attest(proposal)
     }
 
     fn result_in(reply: Reply) -> Option<Answer<Self>> {
@@ -88,6 +94,10 @@ impl Kind for LaneQuery {
 
     fn request(read: Read<Self>) -> Request {
         Request::LaneRead(read)
+    }
+
+    fn attest(proposal: Proposal<LaneCounters>) -> Request {
+        Request::AttestLanes(proposal)
     }
 
     fn result_in(reply: Reply) -> Option<Answer<Self>> {

@@ -21,6 +21,7 @@ impl<Q: Kind> Reads<Q> {
         self.late.clear();
         for (&id, open) in &mut self.open {
             open.results = Results::new();
+            open.compacting.begin_again();
             open.renew(context, id);
         }
     }

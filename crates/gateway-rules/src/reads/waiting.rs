@@ -35,6 +35,7 @@ pub struct Waiting<Q> {
     lone: Calls<Asked<Q>>,
     lists: Calls<Asked<Q>>,
     left_over: Option<Asked<Q>>,
+    queries: usize,
 }
 
 impl<Q> Waiting<Q> {
@@ -43,6 +44,7 @@ impl<Q> Waiting<Q> {
             lone: Calls::new(tuning::MAX_WAITING),
             lists: Calls::new(tuning::MAX_WAITING_LISTS),
             left_over: None,
+            queries: 0,
         }
     }
 
@@ -50,13 +52,20 @@ impl<Q> Waiting<Q> {
         self.lone.is_empty() && self.lists.is_empty() && self.left_over.is_none()
     }
 
+    /// Whether they would fill a read.
+    pub fn are_many(&self) -> bool {
+        self.queries >= MAX_QUERIES
+    }
+
     /// Returns whoever had to make room.
     #[must_use]
     pub fn push(&mut self, client: Client, asked: Asked<Q>) -> Option<Asked<Q>> {
-        match asked.wanted.queries() {
+        self.queries += asked.wanted.queries().len();
+        let evicted = match asked.wanted.queries() {
             [_] => self.lone.push(client, asked),
             _ => self.lists.push(client, asked),
-        }
+        };
+        evicted.inspect(|it| self.queries -= it.wanted.queries().len())
     }
 
     /// Takes as many as fit in one read.
@@ -76,6 +85,7 @@ impl<Q> Waiting<Q> {
             room = left;
             taken.push(list);
         }
+        self.queries -= MAX_QUERIES - room;
         taken
     }
 }
@@ -85,7 +95,7 @@ fn full_lists_and_a_flood_of_lone_queries_take_turns() {
     let mut waiting = Waiting::new();
     let lists = iter::repeat_n(Wanted::List([0; MAX_QUERIES].into()), 3);
     for wanted in lists.chain(iter::repeat_n(Wanted::One(0), 2 * MAX_QUERIES + 5)) {
-        let reader = Reader::Caller(0);
+        let reader = Reader::Caller(0, super::Form::Full);
         assert!(waiting.push(0, Asked { wanted, reader }).is_none());
     }
     let readers = [(); 7].map(|()| waiting.take().len());

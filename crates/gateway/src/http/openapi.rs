@@ -26,6 +26,12 @@ pub struct Base;
 #[expect(dead_code, reason = "only its schema is used")]
 pub struct ReceiptBytes(Vec<u8>);
 
+/// A `CompactProof`, whose bytes `docs/protocol.md` gives. The SDKs ask for this form.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "only its schema is used")]
+pub struct CompactProofBytes(Vec<u8>);
+
 /// One response for each status among `codes`, described by their names and titles.
 fn responses(codes: &[Code]) -> BTreeMap<String, RefOr<Response>> {
     let mut by_status: BTreeMap<_, Vec<_>> = BTreeMap::new();

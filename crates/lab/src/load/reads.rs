@@ -4,7 +4,8 @@ use super::Run;
 use crate::wallets::Wallet;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use lantern_checker::Event;
-use lantern_protocol::{Address, Nonce, Query, ReadProof, encode};
+use lantern_protocol::{Address, CompactProof, Nonce, Query, ReadProof, api::BINARY, encode};
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
@@ -43,12 +44,13 @@ pub async fn read(run: &Run, wallet: Wallet, account: Address, gateway: usize) {
             }
         }
     };
-    run.record.add(Event::ReadEnded {
+    run.record.add(Event::CompactReadEnded {
         query: bytes,
-        proof: Some(encode(&proof)),
+        proof: encode(&proof),
     });
 }
 
+/// It asks as the SDKs do, for a compact proof, which a gateway of 0.2.0 does not give.
 async fn ask(run: &Run, url: &str, query: Query) -> Option<ReadProof> {
     let response = run
         .http
@@ -57,13 +59,23 @@ async fn ask(run: &Run, url: &str, query: Query) -> Option<ReadProof> {
             run.network.committee().number()
         ))
         .timeout(LONGEST)
+        .header(ACCEPT, BINARY)
         .json(&query)
         .send()
         .await
         .ok()?;
+    let is_compact = (response.headers().get(CONTENT_TYPE)).is_some_and(|kind| kind == BINARY);
     let body = response.bytes().await.ok()?;
-    let proof: ReadProof = serde_json::from_slice(&body).ok()?;
-    proof.verify(&run.network, &query).ok()?;
+    let proof = if is_compact {
+        CompactProof(body.to_vec())
+            .read(&run.network, &query)
+            .ok()?
+            .1
+    } else {
+        let proof: ReadProof = serde_json::from_slice(&body).ok()?;
+        proof.verify(&run.network, &query).ok()?;
+        proof
+    };
     run.measure(run.clock.now(), |second| second.add_proof(body.len()));
     Some(proof)
 }

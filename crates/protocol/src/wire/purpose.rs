@@ -24,7 +24,7 @@ impl Request {
         match self {
             _ if self.names_a_lineup() => 6,
             Self::Claims(..) | Self::Lodge(_) | Self::LifeReport(..) | Self::WantBallot(..) => 6,
-            Self::UndecidedOrBlocked(..) => 6,
+            Self::UndecidedOrBlocked(..) | Self::Attest(_) | Self::AttestLanes(_) => 6,
             _ => super::VERSIONS.writes,
         }
     }
@@ -80,6 +80,8 @@ impl Request {
             | Self::Unseen(_)
             | Self::AwaitBarriers(_)
             | Self::AwaitParts(_)
+            | Self::Attest(_)
+            | Self::AttestLanes(_)
             | Self::Undecided(..)
             | Self::UndecidedOrBlocked(..)
             | Self::Credits(_)

@@ -247,6 +247,8 @@ const REQUESTS: &[Sample<Request>] = &[
     },
     |_| Request::Undecided(reads::query(), None, Lineup::ZERO),
     |_| Request::UndecidedOrBlocked(reads::query(), None, Lineup::ZERO),
+    |_| Request::Attest(proposal()),
+    |_| Request::AttestLanes(proposal()),
     |_| Request::Payments {
         accounts: vec![address(CAROL)],
         from: START,
@@ -395,22 +397,8 @@ const REPLIES: &[Sample<Reply>] = &[
             proof: Some(forger.equivocation()),
         }))
     },
-    |forger| {
-        let checkpoint = Some(forger.checkpoint());
-        let page = Page {
-            entries: vec![],
-            until: START,
-            needs: 0,
-            checkpoint,
-            end: None,
-        };
-        Reply::Pushed(Box::new(Pushed {
-            from: START,
-            checkpoint: 0,
-            page,
-            barriers: vec![],
-        }))
-    },
+    |forger| Reply::Pushed(pushed(forger)),
+    |forger| Reply::PushedParts(pushed(forger), vec![]),
     |forger| Reply::PartBarrier(forger.part(0)),
     |forger| {
         Reply::PartResult(
@@ -552,6 +540,29 @@ const REPLIES: &[Sample<Reply>] = &[
 ];
 
 /// A status holds no signature, so any will do: this is the one whose bytes are all zero.
+fn pushed(forger: &mut Forger) -> Box<Pushed> {
+    let page = Page {
+        entries: vec![],
+        until: START,
+        needs: 0,
+        checkpoint: Some(forger.checkpoint()),
+        end: None,
+    };
+    Box::new(Pushed {
+        from: START,
+        checkpoint: 0,
+        page,
+        barriers: vec![],
+    })
+}
+
+fn proposal<C: Default>() -> Proposal<C> {
+    Proposal {
+        read: Digest::default(),
+        counters: vec![(0, C::default())],
+    }
+}
+
 fn status() -> Status {
     Status::deserialize(&mut [0; 256].as_slice()).unwrap()
 }
@@ -587,6 +598,8 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::AccountInfo(_)
         | Request::Read(_)
         | Request::LaneRead(_)
+        | Request::Attest(_)
+        | Request::AttestLanes(_)
         | Request::Lanes(_)
         | Request::Unseen(_)
         | Request::Undecided(..)
@@ -659,7 +672,9 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         // A page's `end` returns to its signer as a report's `yours`. Only the signer acts on it, and its
         // rules check the signature then. A bad one must not spoil the report of the honest peer that kept it.
         Reply::Page(page) => page.checkpoint.iter().map(in_checkpoint).sum(),
-        Reply::Pushed(pushed) => pushed.page.checkpoint.iter().map(in_checkpoint).sum(),
+        Reply::Pushed(pushed) | Reply::PushedParts(pushed, _) => {
+            pushed.page.checkpoint.iter().map(in_checkpoint).sum()
+        }
         Reply::Report(report) => report
             .held
             .iter()

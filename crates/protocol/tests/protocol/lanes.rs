@@ -55,7 +55,7 @@ fn bases() -> Vec<(&'static str, Vec<Transfer>, u128)> {
     ]
 }
 
-fn query() -> LaneQuery {
+pub fn query() -> LaneQuery {
     let Query { nonce, account } = reads::query();
     LaneQuery {
         nonce,
@@ -79,7 +79,7 @@ fn counters(paid: u64) -> LaneCounters {
 }
 
 /// Two validators have settled a held payment, and one has not.
-fn proof() -> LaneProof {
+pub fn proof() -> LaneProof {
     let read = Read::new(vec![query()]);
     let witness = |(signer, counters)| {
         let result = LaneQuery::result(0, 1, read.tree(&[counters]).root());

@@ -5,6 +5,7 @@ mod batches;
 mod bundles;
 mod checkpoints;
 mod committee;
+mod compact_reads;
 mod credits;
 mod double_votes;
 mod entries;

@@ -106,6 +106,7 @@ fn vectors() -> Value {
         "reads": good_reads(),
         "bad_reads": refused(reads::bad()),
         "credits": crate::credits::vectors(),
+        "compact_reads": crate::compact_reads::vectors(),
         "undecided_pages": reads::pages(),
         "checkpoint": both(&checkpoints::checkpoint(&network)),
         "roster": both(&crate::rosters::good()),

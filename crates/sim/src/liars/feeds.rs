@@ -13,7 +13,9 @@ impl Lie for LiesInFeeds {
     fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
         match &mut reply {
             Reply::Page(page) => falsify(mouth, page),
-            Reply::Pushed(pushed) => falsify(mouth, &mut pushed.page),
+            Reply::Pushed(pushed) | Reply::PushedParts(pushed, _) => {
+                falsify(mouth, &mut pushed.page)
+            }
             Reply::Entries(entries) | Reply::SharedEntries(entries) => match mouth.dice.below(5) {
                 0 => return,
                 1 => entries.clear(),

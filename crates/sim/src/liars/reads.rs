@@ -35,6 +35,13 @@ impl Lie for LiesInReads {
                     barrier.skipped.clear();
                 }
             }
+            Reply::PushedParts(_, parts) => {
+                for (_, part) in parts {
+                    part.barrier.position.index = 0;
+                    part.barrier.skipped.clear();
+                    part.waiting.truncate(1);
+                }
+            }
             Reply::Receipt(_) => {
                 reply = Reply::Rejected(
                     mouth

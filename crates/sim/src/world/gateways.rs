@@ -209,13 +209,20 @@ impl Process {
     fn start(party: Party, cheat: Option<Cheat>, scene: &mut Scene) -> Self {
         let network = scene.cluster.forget_rosters(party);
         let follower = (scene.changes_keys).then(|| RosterFollower::new(&network, scene.now()));
+        let seed: u64 = scene.dice.any();
         let gateway = Gateway::new(
             network,
             Settings {
                 feed_sources: 1,
+                // So small a committee would otherwise never be sent a proposal.
+                proof_bytes: if seed.is_multiple_of(4) {
+                    usize::MAX
+                } else {
+                    0
+                },
                 ..Settings::default()
             },
-            scene.dice.any(),
+            seed,
         );
         scene
             .cluster
@@ -314,6 +321,31 @@ fn forge(effect: &mut Effect, dice: &mut Dice) {
             1 => proof.witnesses[1] = proof.witnesses[0].clone(),
             _ => drop(proof.witnesses.pop()),
         },
+        Effect::Answered {
+            result: Ok(Response::Compact(proof)),
+            ..
+        } => {
+            let at = dice.below(proof.0.len());
+            proof.0[at] ^= 1;
+        }
+        // Whatever validators sign of this goes into a proof.
+        Effect::Send {
+            ask:
+                RequestFrame {
+                    request: Request::Attest(proposal),
+                    ..
+                },
+            ..
+        } => {
+            for (_, counters) in &mut proposal.counters {
+                match dice.below(4) {
+                    0 => counters.credited += 1,
+                    1 => counters.credited = counters.credited.saturating_sub(1),
+                    2 => (counters.next, counters.debited) = (0, 0),
+                    _ => counters.undecided = false,
+                }
+            }
+        }
         _ => {}
     }
 }

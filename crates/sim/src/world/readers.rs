@@ -135,21 +135,43 @@ impl Readers {
             return;
         };
 
+        let is_compact = matches!(result, Ok(Response::Compact(_)));
         let proved = match result {
             // The reader knows no later committee than its gateway shows it. Its read must be fresh all the same.
             Ok(Response::Read(proof)) => proof
                 .verify(&scene.cluster.founding.knowing(proof.committee), &query)
                 .ok()
                 .map(|balance| (proof, balance)),
+            Ok(Response::Compact(proof)) => {
+                let network = scene
+                    .cluster
+                    .founding
+                    .knowing(proof.committee().unwrap_or(0));
+                let (balance, proof) = proof.read(&network, &query).ok().unzip();
+                if proof
+                    .as_ref()
+                    .is_some_and(|it| it.witnesses.len() < network.quorum())
+                {
+                    scene.cluster.reach("compact_read");
+                }
+                proof.zip(balance)
+            }
             _ => None,
         };
         scene.cluster.narrate(format_args!(
             "read of wallet {wallet}: {:?}",
             proved.as_ref().map(|result| result.1)
         ));
-        scene.record(&Event::ReadEnded {
-            query: bytes(&query),
-            proof: proved.as_ref().map(|result| encode(&result.0)),
+        let asked = bytes(&query);
+        scene.record(&match proved.as_ref().map(|result| encode(&result.0)) {
+            Some(proof) if is_compact => Event::CompactReadEnded {
+                query: asked,
+                proof,
+            },
+            proof => Event::ReadEnded {
+                query: asked,
+                proof,
+            },
         });
 
         let Some((proof, balance)) = proved else {
@@ -229,7 +251,11 @@ impl Readers {
         });
         let ticket = self.ticket();
         self.reading.insert(ticket, (wallet, query));
-        gateways.call(scene, gateway, ticket, Call::Read(query));
+        let call = match query.nonce.0[0] % 4 {
+            0 => Call::Read(query),
+            _ => Call::CompactRead(query),
+        };
+        gateways.call(scene, gateway, ticket, call);
     }
 
     fn ticket(&mut self) -> Ticket {

@@ -14,12 +14,19 @@ struct Ahead {
     waiting: Box<[u16]>,
 }
 
+/// Of each signer's, the earliest are kept, since a validator that stays behind would never reach the latest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kept {
+    EarliestPart,
+    /// It covers more, and may have come before the earliest was reached.
+    LatestPart,
+    EarliestWhole,
+}
+
 #[derive(Debug)]
 pub(super) struct Barriers {
     queries: usize,
-    /// By signer, and by whether it is whole. Of each kind it is the earliest, since a validator that stays behind would
-    /// never reach the latest.
-    ahead: BTreeMap<(ValidatorId, bool), Ahead>,
+    ahead: BTreeMap<(ValidatorId, Kept), Ahead>,
     /// For each signer of which we have reached any: the queries that none of those covered.
     uncovered: BTreeMap<ValidatorId, Vec<u16>>,
     /// The honest voter may be any signer, so a lock that any of them skipped makes its query undecided.
@@ -46,7 +53,10 @@ impl Barriers {
             skipped: of_this_read(part.barrier.skipped),
             waiting: of_this_read(part.waiting),
         };
-        let kind = (signer, new.waiting.is_empty());
+        let kind = match new.waiting.is_empty() {
+            true => (signer, Kept::EarliestWhole),
+            false => (signer, Kept::EarliestPart),
+        };
 
         // The feed of an earlier incarnation is gone.
         let rank = |one: &Ahead| {
@@ -55,6 +65,8 @@ impl Barriers {
         };
         if self.ahead.get(&kind).map(rank) <= Some(rank(&new)) {
             self.ahead.insert(kind, new);
+        } else if kind.1 == Kept::EarliestPart {
+            self.ahead.insert((signer, Kept::LatestPart), new);
         }
     }
 
@@ -77,6 +89,11 @@ impl Barriers {
                 .or_insert(waiting.into());
         }
         is_news
+    }
+
+    /// How many signers' barriers, of those that we have reached, cover every query.
+    pub fn whole(&self) -> usize {
+        self.uncovered.values().filter(|it| it.is_empty()).count()
     }
 
     /// Once we have reached barriers of a `quorum`: for each query, whether as many cover it.

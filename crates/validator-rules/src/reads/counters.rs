@@ -1,77 +1,83 @@
 //! What round two of a read signs.
 
-use super::credits::Answers;
 use crate::replica::Replica;
 use lantern_protocol::{
     Counters, Digest, LaneCounters, LaneQuery, Query, Question, Read, Signed, wire::Reply,
 };
 use lantern_safety::{LogClaim, Pending, Row};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt::Debug};
 
 /// Every query's counters, or else those that there are.
 type Leaves<C> = Result<Vec<C>, Vec<Option<C>>>;
 
-/// Signs the counters of those queries that are `ready`. Also returns the root.
-fn sign<Q: Question<Result: LogClaim, Counters: 'static>>(
+/// A kind of query, as a validator answers it.
+pub(super) trait Kind: Question<Result: LogClaim, Counters: Debug + 'static> {
+    /// What the ledger says now.
+    fn count(&self, replica: &Replica, undecided: bool) -> Self::Counters;
+
+    fn is_undecided(counters: &Self::Counters) -> bool;
+
+    fn reply(result: Signed<Self::Result>, leaves: Leaves<Self::Counters>) -> Reply;
+}
+
+/// The counters of those queries that are `ready`. The ones that were `skipped` are given by index.
+pub(super) fn count<Q: Kind>(
     replica: &Replica,
     read: &Read<Q>,
     ready: &[bool],
-    count: impl Fn((&Q, u16)) -> Q::Counters,
-    reply: fn(Signed<Q::Result>, Leaves<Q::Counters>) -> Reply,
-) -> (Pending<Reply>, Digest) {
+    skipped: &BTreeSet<u16>,
+) -> Vec<Option<Q::Counters>> {
     let queries = read.queries.iter().zip(0..).zip(ready);
-    let leaves: Vec<_> = queries
-        .map(|(query, is_ready)| is_ready.then(|| count(query)))
-        .collect();
+    let count = |(query, index): (&Q, u16)| query.count(replica, skipped.contains(&index));
+    Vec::from_iter(queries.map(|(query, is_ready)| is_ready.then(|| count(query))))
+}
+
+/// Signs the `leaves` of `read`. Also returns the root.
+pub(super) fn sign<Q: Kind>(
+    replica: &Replica,
+    read: &Read<Q>,
+    leaves: Vec<Option<Q::Counters>>,
+) -> (Pending<Reply>, Digest) {
     let root = read.part_tree(leaves.iter().copied()).root();
     let result = replica.safety().sign_claim(read.result(root));
     let whole = leaves.iter().copied().collect::<Option<_>>();
-    (result.map_with(whole.ok_or(leaves), reply), root)
+    (result.map_with(whole.ok_or(leaves), Q::reply), root)
 }
 
-/// The result of a read that names no lanes. The queries that were `skipped` are given by index.
-///
-/// `next` is the oldest lane's, so a certified transfer with a lower sequence has settled, in whichever lane it is.
-pub(super) fn of_accounts(
-    replica: &Replica,
-    read: &Read,
-    ready: &[bool],
-    skipped: &BTreeSet<u16>,
-    answers: &mut Answers,
-) -> Pending<Reply> {
-    let ledger = replica.safety().ledger();
-    let count = |(query, index): (&Query, u16)| {
-        let highest = ledger.get(&query.account).copied().unwrap_or_default();
-        let closed = ledger.unspent(query.account).next();
-        let closed = closed.filter(|_| !query.nonce.knows_lanes());
+impl Kind for Query {
+    /// `next` is the oldest lane's, so a certified transfer with a lower sequence has settled, in whichever lane it is.
+    fn count(&self, replica: &Replica, undecided: bool) -> Counters {
+        let ledger = replica.safety().ledger();
+        let highest = ledger.get(&self.account).copied().unwrap_or_default();
+        let closed = ledger.unspent(self.account).next();
+        let closed = closed.filter(|_| !self.nonce.knows_lanes());
         Counters {
             next: closed.unwrap_or(&highest).next,
             credited: highest.credited(),
             debited: highest.debited,
-            undecided: skipped.contains(&index),
+            undecided,
         }
-    };
-    let (reply, root) = sign(replica, read, ready, count, |result, leaves| match leaves {
-        Ok(all) => Reply::ReadResult(all, result),
-        Err(some) => Reply::PartResult(some, result),
-    });
-    answers.note(replica, root);
-    reply
+    }
+
+    fn is_undecided(counters: &Counters) -> bool {
+        counters.undecided
+    }
+
+    fn reply(result: Signed<Self::Result>, leaves: Leaves<Counters>) -> Reply {
+        match leaves {
+            Ok(all) => Reply::ReadResult(all, result),
+            Err(some) => Reply::PartResult(some, result),
+        }
+    }
 }
 
-/// The same, for a read that names lanes.
-pub(super) fn of_lanes(
-    replica: &Replica,
-    read: &Read<LaneQuery>,
-    ready: &[bool],
-    skipped: &BTreeSet<u16>,
-) -> Pending<Reply> {
-    let ledger = replica.safety().ledger();
-    let count = |(query, index): (&LaneQuery, u16)| {
-        let lane = query.account.lane(query.lane);
-        let highest = ledger.get(&query.account).copied().unwrap_or_default();
+impl Kind for LaneQuery {
+    fn count(&self, replica: &Replica, undecided: bool) -> LaneCounters {
+        let ledger = replica.safety().ledger();
+        let lane = self.account.lane(self.lane);
+        let highest = ledger.get(&self.account).copied().unwrap_or_default();
         let row = ledger.row(&lane, Row::UNKNOWN);
-        let left = ledger.left(&query.account);
+        let left = ledger.left(&self.account);
         LaneCounters {
             lane_next: ledger.next(&lane),
             lane_balance: row.map_or(0, |row| row.balance),
@@ -81,12 +87,18 @@ pub(super) fn of_lanes(
             debited: highest.debited,
             paid: highest.debited - u128::from(left.balance),
             held: left.held,
-            undecided: skipped.contains(&index),
+            undecided,
         }
-    };
-    let (reply, _) = sign(replica, read, ready, count, |result, leaves| match leaves {
-        Ok(all) => Reply::LaneResult(all, result),
-        Err(some) => Reply::PartLaneResult(some, result),
-    });
-    reply
+    }
+
+    fn is_undecided(counters: &LaneCounters) -> bool {
+        counters.undecided
+    }
+
+    fn reply(result: Signed<Self::Result>, leaves: Leaves<LaneCounters>) -> Reply {
+        match leaves {
+            Ok(all) => Reply::LaneResult(all, result),
+            Err(some) => Reply::PartLaneResult(some, result),
+        }
+    }
 }

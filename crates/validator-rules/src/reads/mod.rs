@@ -38,73 +38,39 @@ mod barriers;
 mod counters;
 mod credits;
 mod direct;
+mod proposals;
+mod reading;
 mod undecided;
 mod waits;
 
+pub(super) use reading::Wanted;
+
 use super::{
     caller::{Return, Source},
-    event::Event,
     follow::Follower,
     net::Net,
     replica::Replica,
-    tuning::reads::{MAX_READS_PER_CONNECTION, PART_INTERVAL, READ_OVERHEAD, READ_TIMEOUT, ROOM},
+    tuning::reads::{MAX_READS_PER_CONNECTION, ROOM},
 };
-use barriers::Barriers;
 use credits::Answers;
 use direct::Direct;
-use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
-    Address, Batch, CreditsQuery, Digest, LaneQuery, Nonce, PartBarrier, Query, Read, ReadBarrier,
-    Signed, Slot, ValidatorId,
-    wire::{Reply, RequestError},
+    Batch, Counters, CreditsQuery, Digest, LaneCounters, LaneQuery, Nonce, PartBarrier, Proposal,
+    Query, Read, ReadBarrier, Signed, Slot, ValidatorId,
+    wire::{Pushed, RequestError},
 };
 use lantern_safety::{Hasher, Instant, Pending};
-use std::collections::{BTreeMap, BTreeSet};
-use waits::{Pass, Waited, Waits};
+use proposals::FirstAnswers;
+use reading::{Reading, RoundOne};
+use std::collections::BTreeMap;
+use waits::Waits;
 
+/// What is kept of the results that we have signed, for later questions about them.
 #[derive(Debug)]
-enum RoundOne {
-    /// It waits for a round of the anchor. A displaced process may lack a lock, and gain it before the round ends.
-    Anchoring(Pending<()>),
-    Arrived,
-    /// It waits for the locks that this pass found, of these accounts.
-    Waiting(Pass, Vec<Address>),
-    /// It waits for nothing more, and its reply is due.
-    Finished,
-    Replied,
-}
-
-/// What round one ends in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Wanted {
-    ReadBarrier,
-    /// The first query's undecided transfers, after this slot, and whether the blocked ones too.
-    List(Option<Slot>, bool),
-}
-
-/// One read that is under way.
-#[derive(Debug)]
-struct Reading {
-    to: Return,
-    read: Read,
-    /// The same queries with the lanes that they name, if they name any.
-    lanes: Option<Read<LaneQuery>>,
-    wanted: Wanted,
-    id: Digest,
-    arrived_at: Instant,
-    expires_at: Instant,
-
-    round_one: RoundOne,
-    /// The accounts for which round one skipped a lock.
-    skipped: BTreeSet<Address>,
-    /// Whether the reader has asked for a barrier in part.
-    wants_part: bool,
-
-    barriers: Barriers,
-    /// Whether we may have more to answer than we have, and the earliest time for that.
-    has_news: bool,
-    answer_at: Instant,
-    is_answered: bool,
+struct Signatures {
+    credits: Answers,
+    accounts: FirstAnswers<Query>,
+    lanes: FirstAnswers<LaneQuery>,
 }
 
 #[derive(Debug)]
@@ -112,7 +78,7 @@ pub(super) struct Reads {
     /// Oldest first.
     readings: Vec<Reading>,
     waits: Waits,
-    answers: Answers,
+    signed: Signatures,
     direct: Direct,
 }
 
@@ -123,8 +89,12 @@ impl Reads {
         let numbering = Nonce(*hash.first_chunk().expect("a hash is longer"));
         Self {
             readings: Vec::new(),
-            waits: Waits::default(),
-            answers: Answers::new(numbering),
+            waits: Waits::new(hasher.clone()),
+            signed: Signatures {
+                credits: Answers::new(numbering),
+                accounts: FirstAnswers::new(&hasher),
+                lanes: FirstAnswers::new(&hasher),
+            },
             direct: Direct::new(hasher),
         }
     }
@@ -136,7 +106,27 @@ impl Reads {
         to: Return,
         query: &CreditsQuery,
     ) -> Result<(), RequestError> {
-        self.answers.on_query(replica, net, to, query)
+        self.signed.credits.on_query(replica, net, to, query)
+    }
+
+    pub fn on_proposal(
+        &mut self,
+        replica: &Replica,
+        net: &mut Net,
+        to: Return,
+        proposal: &Proposal<Counters>,
+    ) -> Result<(), RequestError> {
+        self.signed.accounts.on_proposal(replica, net, to, proposal)
+    }
+
+    pub fn on_lane_proposal(
+        &mut self,
+        replica: &Replica,
+        net: &mut Net,
+        to: Return,
+        proposal: &Proposal<LaneCounters>,
+    ) -> Result<(), RequestError> {
+        self.signed.lanes.on_proposal(replica, net, to, proposal)
     }
 
     /// The committee has changed. Its reads can no longer be answered, and their readers begin again.
@@ -205,23 +195,7 @@ impl Reads {
             return Err(RequestError::Busy);
         }
 
-        self.readings.push(Reading {
-            to,
-            id,
-            barriers: Barriers::new(read.queries.len()),
-            read,
-            lanes,
-            wanted,
-            arrived_at: now,
-            expires_at: now + READ_TIMEOUT,
-            round_one: round.map_or(RoundOne::Arrived, RoundOne::Anchoring),
-            skipped: BTreeSet::new(),
-            wants_part: false,
-            has_news: false,
-            answer_at: now,
-            // A list has no round two.
-            is_answered: is_list,
-        });
+        (self.readings).push(Reading::new(now, (to, id), read, lanes, wanted, round));
         self.make_room(matches!(to.source, Source::Gateway(_)));
         Ok(())
     }
@@ -291,12 +265,18 @@ impl Reads {
     }
 
     /// Takes the barriers that `peer` has sent on its own link.
-    pub fn on_pushed(&mut self, peer: ValidatorId, barriers: Vec<(u64, ReadBarrier)>) {
-        self.direct.receive(peer, barriers);
+    pub fn on_pushed(
+        &mut self,
+        peer: ValidatorId,
+        pushed: &mut Pushed,
+        parts: Vec<(u64, PartBarrier)>,
+    ) {
+        let whole = pushed.barriers.drain(..).map(|(id, it)| (id, it.into()));
+        self.direct.receive(peer, parts.into_iter().chain(whole));
     }
 
     /// If peers must now hear of more of our feed: the barriers to send along.
-    pub fn take_new_barriers(&mut self, replica: &Replica) -> Option<Vec<(u64, ReadBarrier)>> {
+    pub fn take_new_barriers(&mut self, replica: &Replica) -> Option<Vec<(u64, PartBarrier)>> {
         self.direct.take_outgoing(replica.safety().wal())
     }
 
@@ -328,15 +308,15 @@ impl Reads {
             reading.round_one(replica, net, &mut self.waits, &mut self.direct);
             if reading.is_a_gateways() {
                 for (peer, barrier) in self.direct.take_incoming((reading.to.id, reading.id)) {
-                    reading.barriers.add(peer, barrier.into());
+                    reading.barriers.add(peer, barrier);
                 }
             }
             reading.send_part(replica, net, &mut self.waits);
-            reading.round_two(replica, net, follower, &mut self.answers);
+            reading.round_two(replica, net, follower, &mut self.signed);
         }
 
         let now = replica.now().steady;
-        self.answers.tick(now);
+        self.signed.credits.tick(now);
         self.readings
             .retain(|reading| !reading.is_over() && now < reading.expires_at);
         self.waits
@@ -364,187 +344,8 @@ impl Reads {
 
         for reading in &mut self.readings {
             if has_arrived(reading) {
-                reading.round_one = RoundOne::Waiting(pass, reading.accounts().collect());
+                reading.begin_waiting(pass);
             }
         }
-    }
-}
-
-impl Reading {
-    /// Round one: waits for the open locks, and then signs the end of the feed.
-    fn round_one(
-        &mut self,
-        replica: &mut Replica,
-        net: &mut Net,
-        waits: &mut Waits,
-        direct: &mut Direct,
-    ) {
-        match &mut self.round_one {
-            RoundOne::Anchoring(_) | RoundOne::Arrived | RoundOne::Replied => return,
-            RoundOne::Waiting(pass, accounts) => {
-                let is_list = matches!(self.wanted, Wanted::List(..));
-                while let Some(&account) = accounts.last() {
-                    let Some(Waited { has_skipped }) = waits.wait(replica, *pass, account, is_list)
-                    else {
-                        return;
-                    };
-                    if has_skipped {
-                        self.skipped.insert(account);
-                    }
-                    accounts.pop();
-                }
-            }
-            RoundOne::Finished => {}
-        }
-
-        self.round_one = RoundOne::Replied;
-        match self.wanted {
-            Wanted::ReadBarrier => self.send_barrier(replica, net, direct),
-            Wanted::List(after, blocked) => self.send_list(replica, net, after, blocked),
-        }
-    }
-
-    /// Signs a barrier for the queries that wait no longer, if the reader has asked for that.
-    fn send_part(&mut self, replica: &mut Replica, net: &mut Net, waits: &mut Waits) {
-        let Some(pass) = self.pass() else {
-            return;
-        };
-        if !std::mem::take(&mut self.wants_part) {
-            return;
-        }
-
-        let mut waiting = Vec::new();
-        for (query, index) in self.read.queries.iter().zip(0..) {
-            match waits.wait(replica, pass, query.account, false) {
-                Some(Waited { has_skipped }) => {
-                    self.skipped.extend(has_skipped.then_some(query.account))
-                }
-                None => waiting.push(index),
-            }
-        }
-        let barrier = self.barrier(replica);
-        let part = replica
-            .safety()
-            .sign_claim(PartBarrier { barrier, waiting });
-        net.reply_pending(replica, self.to, part.map(Reply::PartBarrier));
-    }
-
-    fn send_barrier(&mut self, replica: &mut Replica, net: &mut Net, direct: &mut Direct) {
-        if !self.skipped.is_empty() {
-            replica.count(Event::Skipped);
-        }
-        let barrier = self.barrier(replica);
-        let signed = replica.safety().sign_claim(barrier.clone());
-
-        // One that casts doubt on every query is left to the gateway, which does without it if it can.
-        let goes_direct = self.is_a_gateways() && replica.largest_dropped_amount() == 0;
-        if goes_direct {
-            self.barriers.add(replica.me(), barrier.clone().into());
-        }
-        direct.send(
-            replica.safety().wal(),
-            goes_direct.then_some((self.to.id, barrier)),
-        );
-        net.reply_pending(replica, self.to, signed.map(Reply::ReadBarrier));
-    }
-
-    fn barrier(&self, replica: &Replica) -> ReadBarrier {
-        let skipped = (self.accounts().zip(0..))
-            .filter(|(account, _)| self.skipped.contains(account))
-            .map(|(_, index)| index)
-            .collect();
-        ReadBarrier {
-            read: self.id,
-            position: replica.safety().position(),
-            skipped,
-        }
-    }
-
-    fn send_list(&self, replica: &Replica, net: &mut Net, after: Option<Slot>, blocked: bool) {
-        let (query, lineup) = (self.read.queries[0], self.read.lineup.id());
-        let page = undecided::page(replica, query, after, lineup, self.arrived_at, blocked);
-
-        // Each transfer comes with the two of its proof.
-        match net.charge_for_answer(
-            replica,
-            self.to.source,
-            2 * page.transfers.len() + page.listed().count(),
-        ) {
-            Ok(()) => {
-                let page = replica.safety().sign_claim(page);
-                net.reply_pending(replica, self.to, page.map(Reply::Undecided));
-            }
-            Err(rejection) => net.reply(replica, self.to, Reply::Rejected(rejection)),
-        }
-    }
-
-    /// Round two: answers, once we have caught up with the barriers of a quorum.
-    fn round_two(
-        &mut self,
-        replica: &Replica,
-        net: &mut Net,
-        follower: &mut Follower,
-        answers: &mut Answers,
-    ) {
-        if self.is_answered {
-            return;
-        }
-        self.has_news |= (self.barriers)
-            .follow(|signer, position| follower.follow_to(replica, signer, position));
-        let now = replica.now().steady;
-        if now < self.answer_at || !std::mem::take(&mut self.has_news) {
-            return;
-        }
-        let Some(ready) = self.barriers.ready(replica.network().quorum()) else {
-            return;
-        };
-
-        let skipped = &self.barriers.skipped;
-        let reply = match &self.lanes {
-            None => counters::of_accounts(replica, &self.read, &ready, skipped, answers),
-            Some(lanes) => counters::of_lanes(replica, lanes, &ready, skipped),
-        };
-        net.reply_pending(replica, self.to, reply);
-        self.is_answered = !ready.contains(&false);
-        self.answer_at = now + PART_INTERVAL;
-    }
-
-    /// It is asked again. Whatever was sent may have been lost, but no lock that has come since need be waited for.
-    fn repeat(&mut self, now: Instant) {
-        self.expires_at = (now + READ_TIMEOUT).min(self.arrived_at + READ_LIFETIME);
-        self.is_answered = self.is_list();
-        self.has_news = true;
-        if let RoundOne::Replied = self.round_one {
-            self.round_one = RoundOne::Finished;
-        }
-    }
-
-    /// The others may need our barrier even after we have answered, so both rounds must have ended.
-    fn is_over(&self) -> bool {
-        self.is_answered && matches!(self.round_one, RoundOne::Replied)
-    }
-
-    fn pass(&self) -> Option<Pass> {
-        match self.round_one {
-            RoundOne::Waiting(pass, _) => Some(pass),
-            _ => None,
-        }
-    }
-
-    fn accounts(&self) -> impl Iterator<Item = Address> {
-        self.read.queries.iter().map(|query| query.account)
-    }
-
-    fn is_list(&self) -> bool {
-        self.wanted != Wanted::ReadBarrier
-    }
-
-    fn is_a_gateways(&self) -> bool {
-        matches!(self.to.source, Source::Gateway(_))
-    }
-
-    fn size(&self) -> usize {
-        let lanes = self.lanes.as_ref().map_or(0, |lanes| lanes.queries.len());
-        READ_OVERHEAD + self.read.queries.len() + lanes
     }
 }

@@ -1,8 +1,8 @@
 //! What round one of a read waits for: the open locks from or to an account.
 //!
-//! Overdue locks are indexed by recipient, but recent ones are not. They are found by a *pass* over all of them, for all
-//! the reads that have arrived since the last. A late pass is as safe as a prompt one, since a lock goes only when its
-//! slot settles. So the more locks there are, the rarer the passes, and a backlog does not add to the time that they take.
+//! They are looked up in a *pass*, for all the reads that have arrived since the last. A late pass is as safe as a prompt one, since
+//! a lock goes only when its slot settles. So the more that a pass finds, the later the next, and a backlog does not add to the time
+//! that they take. Of a busy account's recent locks, a pass goes over only those that have come since the one before.
 //!
 //! Most of those locks are still with their gateways, and settle by themselves. The finisher is told of the rest.
 //! But a stranger who sent a batch may never send its certificate, and nobody answers for it. So a stranger's lock is
@@ -13,14 +13,14 @@
 
 use crate::{
     caller::Source,
-    replica::{Contest, Replica},
+    replica::{Contest, Replica, Serial},
     tuning::{
         reads::{FIRST_TRY_OF_FROZEN, LOCKS_PER_MILLI, MAX_PASS_INTERVAL},
         replica::PROMPT_CERTIFICATE,
     },
 };
 use lantern_protocol::{Address, Batch, Lane, Slot};
-use lantern_safety::{Duration, Instant, Locks, Map};
+use lantern_safety::{Duration, Hasher, Instant, Locks, Map};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A pass's number. The first is one.
@@ -43,6 +43,12 @@ struct Awaited {
 struct Wait {
     /// Oldest first.
     locks: VecDeque<Awaited>,
+    /// The slots of those.
+    listed: Map<Slot, ()>,
+    /// How many there were when those that had settled were last taken out.
+    swept: usize,
+    /// Each recent lock before this is among them, or has settled, or is indexed as overdue.
+    found_until: Serial,
     /// The passes that found anything, from the oldest that a read still waits for.
     passes: VecDeque<Pass>,
     /// Which pass was the latest when a lock was last passed over as contested.
@@ -55,24 +61,39 @@ struct Found {
     has_skipped: bool,
 }
 
-/// How a wait ended.
-pub(super) struct Waited {
-    /// Whether any lock was passed over as contested.
-    pub has_skipped: bool,
+/// How a wait stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Waited {
+    /// It has ended, and says whether any lock was passed over as contested.
+    Out { has_skipped: bool },
+    /// It has met a lock whose certificate is probably on its way.
+    ForGateway,
+    /// It has met one that must be finished, which takes several times as long.
+    ForFinishing,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Waits {
     /// An account for which no pass has found anything is left out.
     accounts: BTreeMap<Address, Wait>,
     /// The accounts of the passes whose reads may still be under way at our peers, each with its latest pass's time.
-    lately_read: BTreeMap<Address, Instant>,
+    lately_read: Map<Address, Instant>,
     sweep_at: Instant,
     last: Pass,
     next_at: Instant,
 }
 
 impl Waits {
+    pub fn new(hasher: Hasher) -> Self {
+        Self {
+            accounts: BTreeMap::new(),
+            lately_read: Map::with_hasher(hasher),
+            sweep_at: Instant::ZERO,
+            last: 0,
+            next_at: Instant::ZERO,
+        }
+    }
+
     /// Finds the open locks of `accounts`, if there are any accounts and a pass is due.
     pub fn begin_pass(
         &mut self,
@@ -86,30 +107,16 @@ impl Waits {
         }
 
         let mut found = Map::with_hasher(replica.hasher().clone());
+        let (mut work, mut unattended) = (0, Vec::new());
         for account in accounts {
-            found
-                .entry(account)
-                .or_insert_with(|| own_and_overdue_locks(replica, account));
+            found.entry(account).or_insert_with(|| {
+                let mut found = own_and_overdue_locks(replica, account);
+                let since = (self.accounts.get(&account)).map_or(0, |wait| wait.found_until);
+                work += found.slots.len();
+                work += found.add_recent(replica, account, since, &mut unattended);
+                found
+            });
         }
-
-        let mut work: usize = found.values().map(|found| found.slots.len()).sum();
-        let mut unattended = Vec::new();
-        replica.recent_locks().for_each(|(transfer, source)| {
-            work += 1;
-            let is_read = |account| found.contains_key(account);
-            if matches!(source, Source::Stranger(_))
-                && (is_read(&transfer.recipient) || is_read(&transfer.sender))
-            {
-                unattended.push((source, transfer.slot()));
-            }
-            if let Some(Found { slots, .. }) = found.get_mut(&transfer.recipient) {
-                // A run's last lock settles after its others, so it stands for them.
-                slots.pop_if(|last| {
-                    last.lane() == transfer.lane() && last.sequence < transfer.sequence
-                });
-                slots.push(transfer.slot());
-            }
-        });
 
         for (slot, recipient) in replica.overdue().newly_frozen() {
             work += 1;
@@ -130,7 +137,9 @@ impl Waits {
         (self.lately_read).extend(found.keys().map(|&account| (account, now)));
 
         // In an order that does not depend on the hasher.
-        found.retain(|_, found| found.has_skipped || !found.slots.is_empty());
+        found.retain(|account, found| {
+            found.has_skipped || !found.slots.is_empty() || self.accounts.contains_key(account)
+        });
         for (account, found) in BTreeMap::from_iter(found) {
             self.list(replica, account, found);
         }
@@ -155,26 +164,28 @@ impl Waits {
     fn list(&mut self, replica: &mut Replica, account: Address, found: Found) {
         let wait = self.accounts.entry(account).or_insert_with(|| Wait {
             locks: VecDeque::new(),
+            listed: Map::with_hasher(replica.hasher().clone()),
+            swept: 0,
+            found_until: 0,
             passes: VecDeque::new(),
             skipped_through: 0,
         });
         wait.passes.push_back(self.last);
+        wait.found_until = replica.next_recent_lock();
         if found.has_skipped {
             wait.skipped_through = self.last;
         }
 
         // Behind one lock that is stuck, any number may have settled.
-        if wait.locks.len() > 2 * found.slots.len() {
+        if wait.locks.len() > 2 * wait.swept {
             let locks = replica.safety().locks();
-            wait.locks.retain(|one| locks.has(one.slot));
+            (wait.locks)
+                .retain(|one| locks.has(one.slot) || wait.listed.remove(&one.slot).is_none());
+            wait.swept = wait.locks.len() + found.slots.len();
         }
 
-        // This is made afresh, since one that was kept would have left the cache by the time that its locks settled.
-        let most = wait.locks.len() + found.slots.len();
-        let mut listed = Map::with_capacity_and_hasher(most, replica.hasher().clone());
-        listed.extend(wait.locks.iter().map(|one| (one.slot, ())));
         for slot in found.slots {
-            if listed.insert(slot, ()).is_some() {
+            if wait.listed.insert(slot, ()).is_some() {
                 continue;
             }
             wait.locks.push_back(Awaited {
@@ -201,9 +212,9 @@ impl Waits {
         pass: Pass,
         account: Address,
         is_list: bool,
-    ) -> Option<Waited> {
+    ) -> Waited {
         let Some(wait) = self.accounts.get_mut(&account) else {
-            return Some(Waited { has_skipped: false });
+            return Waited::Out { has_skipped: false };
         };
         let mut left = 0;
         while let Some(&Awaited {
@@ -225,7 +236,7 @@ impl Waits {
                     if let Some(frozen_at) = frozen_at.filter(|_| is_worth_a_try) {
                         let lists_until = found_at.min(frozen_at) + FIRST_TRY_OF_FROZEN;
                         if !is_list || replica.now().steady < lists_until {
-                            return None;
+                            return Waited::ForFinishing;
                         }
                         left += 1;
                         continue;
@@ -233,22 +244,29 @@ impl Waits {
                     if replica.retry_opening(slot.lane())
                         && replica.now().steady < found_at + FIRST_TRY_OF_FROZEN * 2
                     {
-                        return None;
+                        return Waited::ForFinishing;
                     }
                     wait.skipped_through = self.last;
                 } else if replica.may_be_certified(&slot.lane()) {
-                    return None;
+                    return match replica.overdue().through(&slot.lane()) {
+                        Some(_) => Waited::ForFinishing,
+                        None => Waited::ForGateway,
+                    };
+                } else {
+                    // A credit may wake it, so the next pass must find it again.
+                    wait.found_until = 0;
                 }
             }
             wait.locks.remove(left);
+            wait.listed.remove(&slot);
             if wait.locks.len().is_multiple_of(Locks::GROUP) {
                 let next = wait.locks.iter().map(|one| one.slot.lane());
                 replica.safety().locks().prefetch(next);
             }
         }
-        Some(Waited {
+        Waited::Out {
             has_skipped: left > 0 || pass <= wait.skipped_through,
-        })
+        }
     }
 
     /// The locks that are still open though a pass found them by `time`: the oldest, at `most` so many for each account
@@ -281,8 +299,40 @@ impl Waits {
 
     /// About how much memory the lists take.
     pub fn bytes(&self) -> usize {
-        let bytes = |wait: &Wait| wait.locks.capacity() * size_of::<Awaited>();
+        let bytes = |wait: &Wait| {
+            wait.locks.capacity() * size_of::<Awaited>()
+                + wait.listed.capacity() * size_of::<Slot>()
+        };
         self.accounts.values().map(bytes).sum()
+    }
+}
+
+impl Found {
+    /// Adds the recent locks that pay `account`, from number `since` on, and notes those of its locks that strangers have left
+    /// `unattended`. Returns how many steps that took.
+    fn add_recent(
+        &mut self,
+        replica: &Replica,
+        account: Address,
+        since: Serial,
+        unattended: &mut Vec<(Source, Slot)>,
+    ) -> usize {
+        let (older, mut steps) = (self.slots.len(), 0);
+        let recent = replica.recent_locks(&account, since);
+        for (transfer, source) in recent.inspect(|_| steps += 1).flatten() {
+            let is_credit = transfer.recipient == account;
+            if matches!(source, Source::Stranger(_)) && (is_credit || transfer.sender == account) {
+                unattended.push((source, transfer.slot()));
+            }
+            // A run's last lock settles after its others, so it stands for them.
+            let stands_for_it =
+                |last: &Slot| last.lane() == transfer.lane() && last.sequence > transfer.sequence;
+            if is_credit && !self.slots[older..].last().is_some_and(stands_for_it) {
+                self.slots.push(transfer.slot());
+            }
+        }
+        self.slots[older..].reverse();
+        steps
     }
 }
 

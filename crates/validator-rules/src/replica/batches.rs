@@ -1,17 +1,18 @@
 //! The batches that were lately sent for a vote. A certificate names its batch and does not repeat it, so we keep them.
 //!
 //! Each also lists its runs that are still locked. Those are the *recent* locks. Nearly all settle within a round trip,
-//! so they are kept in no other index, and only the few that remain become overdue. In a backlog most remain, but the
+//! so their only other index is [a cheap one](Paying), and only the few that remain become overdue. In a backlog most remain, but the
 //! index of overdue locks is costly. So they stay here until finishing has room for them. Each caller's wait apart, so
 //! that a flood keeps nobody else's from being noticed.
 
+use super::paying::{Paying, Serial};
 use crate::{
     Source,
     memory::Scale,
     tuning::replica::{BATCH_OVERHEAD, KEEP_BATCH, MAX_BATCHED_TRANSFERS, MEAN_AGE_BALLAST},
 };
 use lantern_core::BoundedMap;
-use lantern_protocol::{Batch, Header, Slot, Transfer};
+use lantern_protocol::{Address, Batch, Header, Slot, Transfer};
 use lantern_safety::{Accepted, Duration, Hasher, Instant, LogIndex, Rows};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -47,11 +48,13 @@ pub(super) struct Batches {
     by_header: BoundedMap<Header, Seen>,
     /// Those that may have recent locks, by who brought them, oldest first.
     with_recent: BTreeMap<Source, VecDeque<(Instant, Header)>>,
+    paying: Paying,
 }
 
 impl Batches {
     pub fn new(hasher: Hasher, scale: Scale) -> Self {
         Self {
+            paying: Paying::new(hasher.clone()),
             by_header: BoundedMap::new(hasher, scale.times(MAX_BATCHED_TRANSFERS)),
             with_recent: BTreeMap::new(),
         }
@@ -92,6 +95,7 @@ impl Batches {
             let theirs = self.with_recent.entry(source).or_default();
             theirs.push_back((now, header));
         }
+        self.paying.add(batch, &accepted.newly_locked, from);
         seen.recent.extend(accepted.newly_locked);
     }
 
@@ -103,20 +107,32 @@ impl Batches {
         }
     }
 
-    /// The batches that may have recent locks, each with who brought it, and when.
-    fn listed(&self) -> impl Iterator<Item = (Source, Instant, &Seen)> {
-        self.with_recent.iter().flat_map(move |(&source, theirs)| {
-            (theirs.iter()).filter_map(move |(at, header)| Some((source, *at, self.get(header)?)))
+    /// The batches that may have recent locks, each with when it came.
+    fn listed(&self) -> impl Iterator<Item = (Instant, &Seen)> {
+        (self.with_recent.values().flatten())
+            .filter_map(|(at, header)| Some((*at, self.get(header)?)))
+    }
+
+    /// The transfers to `account` that recent locks may be on, from number `since` on, newest first, each with who brought it.
+    /// A stranger's transfers from it are there too, and rarely another. Each `None` stands for a step of work in vain.
+    pub fn recent_locks(
+        &self,
+        account: &Address,
+        since: Serial,
+    ) -> impl Iterator<Item = Option<(&Transfer, Source)>> {
+        let mut last = None;
+        self.paying.find(account, since).map(move |found| {
+            let (stretch, leaf) = found?;
+            if last.is_none_or(|(before, _)| !std::ptr::eq(before, stretch)) {
+                last = Some((stretch, self.get(&stretch.header)));
+            }
+            let seen = last?.1.filter(|seen| !seen.recent.is_empty())?;
+            Some((&seen.batch.transfers()[leaf], stretch.source))
         })
     }
 
-    /// The transfers that recent locks may be on, each with who brought it.
-    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, Source)> {
-        self.listed().flat_map(|(source, _, seen)| {
-            let runs = seen.recent.iter();
-            let transfers = runs.flat_map(|run| &seen.batch.transfers()[run.clone()]);
-            transfers.map(move |transfer| (transfer, source))
-        })
+    pub fn next_recent_lock(&self) -> Serial {
+        self.paying.end()
     }
 
     /// The mean age of the recent locks that are within their `timeout`. It shows a backlog long before any
@@ -128,7 +144,7 @@ impl Batches {
         let mut count = 0;
         let mut total_age = Duration::ZERO;
         let mut oldest = Duration::ZERO;
-        for (_, at, seen) in self.listed() {
+        for (at, seen) in self.listed() {
             let runs = seen.recent.len() as u64;
             if runs > 0 && now < at + timeout {
                 count += runs;
@@ -180,6 +196,8 @@ impl Batches {
             while theirs.pop_front_if(is_gone).is_some() {}
             !theirs.is_empty()
         });
+        let has_recent = |seen: &Seen| !seen.recent.is_empty();
+        (self.paying).forget(|header| self.by_header.get(header).is_some_and(has_recent));
         unindexed
     }
 }

@@ -8,7 +8,7 @@
 //! `contests` and `dropped`.
 //!
 //! **Every open lock is indexed**, so that a read can find all that pay an account (P8). A lock is *recent*, and listed
-//! with the batch that took it, until it settles or becomes *overdue*. Then it is listed by recipient. Locks that were
+//! with the batch that took it and in `paying`, until it settles or becomes *overdue*. Then it is in `overdue`. Locks that were
 //! replayed or adopted have no batch, and are overdue at once.
 
 mod batches;
@@ -32,6 +32,7 @@ mod long_runs;
 mod missing;
 mod overdue;
 mod parking;
+mod paying;
 mod prefetch;
 mod pruning;
 mod query;
@@ -51,6 +52,7 @@ pub(super) use feed::{Feed, Listed};
 pub(super) use indexes::Indexes;
 pub use locator::Located;
 pub(super) use overdue::{Contest, Line, Overdue};
+pub(super) use paying::Serial;
 pub(super) use pruning::PrunePoint;
 pub(super) use query::candidates;
 pub(super) use undo::Step;
@@ -69,7 +71,7 @@ use delay::CertificateDelay;
 use intake::{Bringer, Intake};
 use lantern_core::{LineupMaker, MAX_BATCH_AGE};
 use lantern_protocol::{
-    Lane, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId, Vote,
+    Address, Lane, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId, Vote,
     wire::{Phase, RequestError, VoteRefusal},
 };
 use lantern_safety::{
@@ -436,9 +438,18 @@ impl Replica {
 
 /// The index of open locks.
 impl Replica {
-    /// The transfers that recent locks may be on.
-    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, Source)> {
-        self.batches.recent_locks()
+    /// See [`Batches::recent_locks`].
+    pub fn recent_locks(
+        &self,
+        account: &Address,
+        since: Serial,
+    ) -> impl Iterator<Item = Option<(&Transfer, Source)>> {
+        self.batches.recent_locks(account, since)
+    }
+
+    /// The number that the next recent lock will have.
+    pub fn next_recent_lock(&self) -> Serial {
+        self.batches.next_recent_lock()
     }
 
     /// A measure of the backlog: see [`Batches::mean_age`].

@@ -13,7 +13,7 @@ use crate::{
     tuning::follow::{LONGEST_POLL_TIMEOUT, push_interval},
 };
 use lantern_protocol::{
-    Position, ReadBarrier, ValidatorId,
+    PartBarrier, Position, ValidatorId,
     wire::{Page, Pushed, Reply},
 };
 use lantern_safety::Instant;
@@ -65,9 +65,17 @@ impl Pusher {
     }
 
     /// Sends every subscriber its next page, with `barriers` that are durable.
-    pub fn push(&mut self, replica: &mut Replica, net: &mut Net, barriers: &[(u64, ReadBarrier)]) {
+    pub fn push(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        barriers: Vec<(u64, PartBarrier)>,
+    ) {
         let now = replica.now().steady;
         self.next_at = now + push_interval(replica.network().size());
+        let (whole, parts): (Vec<_>, Vec<_>) =
+            (barriers.into_iter()).partition(|(_, part)| part.waiting.is_empty());
+        let whole = Vec::from_iter(whole.into_iter().map(|(id, part)| (id, part.barrier)));
         self.subscribers.retain(|_, subscriber| {
             let (from, checkpoint) = (subscriber.listed, subscriber.checkpoint);
             let mut page = super::page(replica, subscriber.to, from, checkpoint);
@@ -78,13 +86,17 @@ impl Pusher {
             // It would cost a quorum's signatures to check, and polls show it soon enough.
             page.checkpoint = None;
             subscriber.listed = page.until;
-            let pushed = Pushed {
+            let pushed = Box::new(Pushed {
                 from,
                 checkpoint,
                 page,
-                barriers: barriers.to_vec(),
+                barriers: whole.clone(),
+            });
+            let reply = match parts.is_empty() || subscriber.to.version < 6 {
+                true => Reply::Pushed(pushed),
+                false => Reply::PushedParts(pushed, parts.clone()),
             };
-            net.reply_at_once(replica, subscriber.to, Reply::Pushed(Box::new(pushed)));
+            net.reply_at_once(replica, subscriber.to, reply);
             true
         });
     }
