@@ -242,7 +242,7 @@ impl Flow {
             return paced;
         }
         let calm = tuning::CALM_INTERVAL;
-        let shared = Duration(self.share.gateways()).clamp(tuning::LEAST_INTERVAL, calm);
+        let shared = (Duration(self.share.gateways()) * 3 / 2).clamp(tuning::LEAST_INTERVAL, calm);
         let wanted = self.usual_wait.clamp(shared, calm * 2);
         wanted.min(paced * wanted.max(calm).0 / calm.0)
     }

@@ -22,7 +22,7 @@ pub mod flow {
     /// core at each validator. Reads at their full rate are at least as far apart.
     pub const CALM_INTERVAL: Duration = Duration(25);
 
-    /// While validators keep up, they are sent about a batch a millisecond by all gateways together, if that is more often. Each
+    /// While validators keep up, all gateways together send them two batches in three milliseconds, if that is more often. Each
     /// gateway's are still this far apart under load, since each costs it a write and a vote's check for every validator.
     pub const LEAST_INTERVAL: Duration = Duration(10);
 

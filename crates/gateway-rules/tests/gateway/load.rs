@@ -109,8 +109,8 @@ pub fn overload(world: &mut World, clients: u64, rate: u64, span: Millis) -> Ove
 }
 
 #[test]
-fn under_load_a_large_committee_gets_about_a_batch_a_millisecond_from_all_gateways() {
-    for (gateways, intervals) in [(1, 10..=10), (16, 15..=17), (40, 25..=25)] {
+fn under_load_a_large_committee_gets_two_batches_in_three_milliseconds_from_all_gateways() {
+    for (gateways, intervals) in [(1, 10..=10), (12, 16..=19), (40, 25..=25)] {
         let mut world = World::new(100, 200);
         world.cast(0..33, Role::Dark);
         world.gateways_like_ours = gateways;
