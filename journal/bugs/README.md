@@ -885,13 +885,13 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3104, Z3110](Z3104-anything-else-becomes-a-path.md) | 2 | Whatever is no known URL becomes a path | Fixed |
 | [Z3111](Z3111-answers-may-be-cached.md) | 2 | The gateway's answers do not forbid caching | Fixed |
 | [Z3109](Z3109-proxy-variables.md) | 3 | Proxy variables are obeyed where they harm, and ignored where they are needed | Fixed |
-| [Z3114](Z3114-two-more-urls.md) | 3 | Two more URLs work only in `psql` | Partly fixed |
+| [Z3114](Z3114-two-more-urls.md) | 3 | Two more URLs work only in `psql` | Fixed |
 | [Z3501](Z3501-the-feed-collapses.md) | 1 | The payment feed collapsed under load, and stayed so | Fixed |
 | [Z3502](Z3502-a-slow-sibling.md) | 2 | A slow gateway held up its share of every sibling's senders | Fixed |
 | [Z3504](Z3504-overload-makes-every-receipt-late.md) | 2 | In overload every receipt was late, and copies crowded them out | Partly fixed |
 | [Z3102](Z3102-searches-stop-sales.md) | 2 | One person's searches stop a shop's sales | Fixed |
 | [Z3113](Z3113-the-merchants-log-never-shrinks.md) | 3 | The merchant's SQLite log never shrinks | Fixed |
-| [Z3107](Z3107-few-connections.md) | 3 | With few connections allowed, requests hang for 15 s and fail | Partly fixed |
+| [Z3107](Z3107-few-connections.md) | 3 | With few connections allowed, requests hang for 15 s and fail | Fixed |
 | [Z3115](Z3115-proxies-takes-no-range.md) | 3 | `proxies` takes no range | Fixed |
 | [Z3204](Z3204-a-slow-anchor-looks-like-a-disk.md) | 3 | A slow anchor is reported as a slow disk | Partly fixed |
 | [Z3003](Z3003-a-new-payment-is-held-back.md) | 2 | One interrupted payment makes the wallet hold back the next | Fixed |

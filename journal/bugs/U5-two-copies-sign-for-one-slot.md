@@ -56,3 +56,5 @@ So the promoted side signs nothing new until an operator resumes, while the old 
 A copy of the server's files that starts with no promotion keeps its timeline, and counts as a clone.
 
 **Test.** `signing_halts_once_when_the_tables_replica_is_promoted`, in [`table.rs`](../../crates/merchant/tests/service/table.rs). A function stands for the new timeline, since the server is shared.
+
+With real processes, a replica of PostgreSQL 15 was promoted while its primary ran, and the service was pointed at it. It halted, held a new payout, opened an invoice, and paid once resumed. No instance was left on the old side.

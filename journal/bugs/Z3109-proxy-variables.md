@@ -8,7 +8,7 @@ A model found it, by trying faults that other systems have had.
 
 **The cause.** Each HTTP client had its own rule.
 
-**The fix.** `UrlKind` builds the clients for gateways, indexers, webhooks and the command, and never proxies loopback. That also keeps a token for loopback from a proxy. A bucket with TLS obeys `https_proxy` and `no_proxy` too. One with plain HTTP is reached directly, since a proxy would see its parcels.
+**The fix.** `UrlKind` builds the clients for gateways, indexers, webhooks and the command, and never proxies loopback. That also keeps a token for loopback from a proxy. A bucket follows the same rule.
 
 **What it cost.** Nothing.
 

@@ -1,6 +1,6 @@
 # Z3114: Two more URLs work only in `psql`
 
-> 2027-01-09, `806db036`. Rank 3. **Partly fixed.**
+> 2027-01-09, `806db036`. Rank 3. **Fixed.**
 
 A model found it, by trying faults that other systems have had.
 
@@ -8,7 +8,7 @@ A model found it, by trying faults that other systems have had.
 
 **The cause.** libpq's URLs were read by a web URL's parser.
 
-**The fix.** Both are rewritten into forms that it takes. Other errors of that parser still repeat themselves.
+**The fix.** Both are rewritten into forms that it takes. The command leaves out a cause that its error has already quoted, whatever the error.
 
 **What it cost.** Nothing.
 

@@ -35,7 +35,7 @@ The request waits up to 5 s first, so in ordinary running nobody sees it.
 
 ## What it costs
 
-- A cancellation takes a read and a transfer, and waits behind any backlog of payouts.
+- A cancellation takes a read and a transfer, which was 0.13 s among four validators on loopback. It waits behind any backlog of payouts.
 - It stays `cancelling` in an outage, in a halt, and while the account has not one unit to spend. Its amount cannot be refunded again, or kept, meanwhile.
 - Each leaves two lines of one unit in the statement.
 - Each write that takes a new payout has one more lookup by id.
@@ -44,3 +44,7 @@ The request waits up to 5 s first, so in ordinary running nobody sees it.
 ## The tests
 
 Older tests cancelled a payout, took every record back, and expected a halt. Once the ledger has the call-off they would halt for that, even with their own rule broken. So they now keep the call-off from being signed, and play just what they did.
+
+**A hang that was not reproduced.** The random stories had once hung at their end on PostgreSQL. On the code from before this change they passed 32 runs, and over 45 more with six at once on one core. Their wait now prints the record that it last saw.
+Call-offs then made them hang every time, for a fault of the mock: its feed left out a payment to oneself that came in a run with others. A proof that is planned and then left behind could join such a run too, and only PostgreSQL has plans.
+So that may have been the cause. But it hangs in another wait than the one that was reported, so this is a guess.

@@ -1,4 +1,4 @@
-//! The settings of `[webhook]`.
+//! The settings of `[webhook]` and `[screen]`.
 
 use base64::{Engine as _, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Serialize};

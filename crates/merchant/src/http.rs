@@ -120,6 +120,7 @@ fn api() -> OpenApiRouter<Arc<Merchant>> {
         .routes(routes!(dismissals::dismiss_invoice))
         .routes(routes!(dismissals::dismiss_payment))
         .routes(routes!(dismissals::dismiss_payout))
+        .routes(routes!(dismissals::release_deposit))
         .routes(routes!(api::events))
         .routes(routes!(api::resend_event))
         .routes(routes!(api::account))

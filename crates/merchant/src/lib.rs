@@ -40,6 +40,7 @@ mod reconcile;
 pub mod records;
 mod redelivery;
 mod reloading;
+mod screening;
 mod send_log;
 mod shared_reads;
 mod tail;
@@ -62,7 +63,7 @@ pub use keys::{ApiKey, Scope};
 pub use payout::{Payout, PayoutKind, PayoutStatus, Vouched};
 pub use records::Amount;
 
-use books::{Books, Keeping, Order};
+use books::{Books, Keeping, LinkOrder, Order};
 use history::Indexer;
 use lantern_client::{Client, PaymentLink, Wallet, format_money};
 use lantern_protocol::{Millis, Reference};
@@ -88,8 +89,10 @@ pub struct Merchant {
     courier: Latest<Option<Courier>>,
     /// Told when those have been replaced.
     reloads: watch::Sender<()>,
+    screen: Option<Courier>,
     books: Books,
     invoice_writes: WriteQueue<Order, Invoice>,
+    link_writes: WriteQueue<LinkOrder, records::DepositLink>,
     payout_writes: WriteQueue<Payout, Payout>,
     /// Whether this is the instance that signs, sends and delivers webhooks. One without a key always is.
     is_leader: watch::Sender<bool>,
@@ -135,6 +138,7 @@ impl Merchant {
         }
 
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
+        let screen = config.screen.as_ref().map(Courier::new).transpose()?;
         let network = client.network();
         let keeping = Keeping::of(&config, network, wallet.as_ref().map(Wallet::folder)).await?;
         let of_settings = config.link_key.as_ref().map(links::LinkKey::salt);
@@ -161,8 +165,10 @@ impl Merchant {
             wallet,
             courier: Latest::new(courier),
             reloads: watch::Sender::new(()),
+            screen,
             books,
             invoice_writes: WriteQueue::new(),
+            link_writes: WriteQueue::new(),
             payout_writes: WriteQueue::new(),
             public_reads: Semaphore::new(books::READERS as usize / 2),
             gateway: watch::Sender::new(0),
@@ -185,6 +191,7 @@ impl Merchant {
     ) -> std::io::Result<()> {
         let mut tasks = JoinSet::new();
         tasks.spawn(keep("invoices", self.clone(), orders::take_invoices));
+        tasks.spawn(keep("deposit links", self.clone(), orders::take_links));
         tasks.spawn(keep("payouts", self.clone(), orders::take_payouts));
         tasks.spawn(keep_current("feed", self.clone(), feed::follow));
         tasks.spawn(keep_current("history", self.clone(), history::follow));
@@ -197,6 +204,12 @@ impl Merchant {
         tasks.spawn(keep("receipts", self.clone(), treasury::fetch_receipts));
         tasks.spawn(keep("short keys", self.clone(), http::short::renew_keys));
         tasks.spawn(keep("vetting", self.clone(), vetting::run));
+        tasks.spawn(keep("screening payouts", self.clone(), screening::payouts));
+        tasks.spawn(keep(
+            "screening deposits",
+            self.clone(),
+            screening::deposits,
+        ));
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
         tasks.spawn(keep("survey", self.clone(), treasury::survey));
         tasks.spawn(keep("closed lanes", self.clone(), treasury::tend));

@@ -213,6 +213,11 @@ pub async fn take_invoices(merchant: Arc<Merchant>) -> Result<(), Error> {
     merchant.invoice_writes.serve(write).await
 }
 
+pub async fn take_links(merchant: Arc<Merchant>) -> Result<(), Error> {
+    let write = |orders| merchant.books.open_deposit_links(orders);
+    merchant.link_writes.serve(write).await
+}
+
 pub async fn take_payouts(merchant: Arc<Merchant>) -> Result<(), Error> {
     let books = &merchant.books;
     let write = |requests: Vec<Payout>| async move { books.open_payouts(&requests).await };

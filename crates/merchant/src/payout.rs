@@ -94,7 +94,7 @@ pub struct Payout {
     pub kind: PayoutKind,
     /// How far it has got.
     pub status: PayoutStatus,
-    /// What holds it up, while it is pending.
+    /// What holds it up, while it is pending. It is `refused` if the screen has cancelled it.
     pub problem: Option<String>,
     /// Who is paid.
     pub recipient: Address,

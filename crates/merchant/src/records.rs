@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 /// The limits on what a caller may attach to a record, which bound its row and its webhooks.
 const MAX_TEXT_BYTES: usize = 500;
 const MAX_METADATA_ENTRIES: usize = 20;
-const MAX_METADATA_BYTES: usize = 2_000;
+pub(crate) const MAX_METADATA_BYTES: usize = 2_000;
 
 /// An amount, in the smallest unit. It is a string, since JavaScript's numbers would round it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -164,6 +164,9 @@ pub enum Kind {
     /// Money came through a deposit link. Credit the customer, once for each payment's `id`.
     #[serde(rename = "deposit.received")]
     DepositReceived,
+    /// The screen has not allowed a deposit. Credit nobody until it is released.
+    #[serde(rename = "deposit.held")]
+    DepositHeld,
     /// A payout or a refund needs a second API key's approval.
     #[serde(rename = "payout.awaiting_approval")]
     PayoutAwaitingApproval,

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 const FREEZE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How many of a batch's recipients are read at once, if each must be read alone. The rest wait here, where their time does not run.
-const READS_AT_ONCE: usize = 128;
+pub const READS_AT_ONCE: usize = 128;
 
 /// The pause between looks for payouts whose recipients are yet to be read.
 const INTERVAL: Duration = Duration::from_millis(500);

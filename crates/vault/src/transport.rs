@@ -21,11 +21,11 @@ pub struct Transport(Client);
 
 impl Transport {
     pub fn new(endpoint: &str) -> reqwest::Result<Self> {
-        let proxy = env::var("https_proxy").or(env::var("HTTPS_PROXY"));
+        let name = format!("{}_proxy", endpoint.split(':').next().unwrap_or_default());
+        let proxy = env::var(&name).or(env::var(name.to_uppercase()));
         Self::through(endpoint, proxy.ok().filter(|it| !it.is_empty()))
     }
 
-    /// Only TLS goes through `proxy`, so that sees no parcel and no credential.
     fn through(endpoint: &str, proxy: Option<String>) -> reqwest::Result<Self> {
         let mut client = Client::builder()
             .no_proxy()
@@ -36,7 +36,7 @@ impl Transport {
             client = client.tls_certs_only([]);
         }
         if let Some(proxy) = proxy.filter(|_| !is_loopback(endpoint)) {
-            client = client.proxy(Proxy::https(proxy)?.no_proxy(NoProxy::from_env()));
+            client = client.proxy(Proxy::all(proxy)?.no_proxy(NoProxy::from_env()));
         }
         client.build().map(Self)
     }

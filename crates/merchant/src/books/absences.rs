@@ -44,7 +44,7 @@ fn watcher_name(instance: &str) -> String {
 }
 
 /// The name under which the books keep the absence of `instance`, among the cursors.
-fn absence_of(instance: &str) -> String {
+pub(super) fn absence_of(instance: &str) -> String {
     format!("absence {instance}")
 }
 
@@ -299,20 +299,6 @@ impl Write<'_> {
         }
         sql::put(&mut self.db, &new).await?;
         self.commit().await
-    }
-
-    /// Whether another instance has called this one absent.
-    pub(super) async fn is_called_absent(&mut self) -> Result<bool, Error> {
-        let Some(own) = self
-            .books
-            .instance
-            .as_ref()
-            .filter(|_| self.books.watcher.is_some())
-        else {
-            return Ok(false);
-        };
-        let found = sql::find::<HistoryCursor>(&mut self.db, "id", &[absence_of(own)]).await?;
-        Ok(!found.is_empty())
     }
 
     /// Ends this instance's absence, and awaits every other.

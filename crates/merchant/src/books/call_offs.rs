@@ -88,6 +88,7 @@ impl PayoutWrite<'_> {
             };
             let after = Payout {
                 resolved_below: payout.resolved_below.max(Some(next)),
+                problem: payout.problem.clone().filter(|_| is_cancelling),
                 ..payout.moved_to(status)
             };
             self.save(Some(&payout), after);

@@ -21,8 +21,7 @@ const REVISION: &str = "link ";
 const CLAIMED: &str = "claimed ";
 
 /// Picks the payments with a link's reference that are nobody's yet.
-const UNMATCHED: &str =
-    "WHERE invoice IS NULL AND reference = $1 AND customer IS NULL ORDER BY number";
+const UNMATCHED: &str = "invoice IS NULL AND customer IS NULL AND reference";
 
 pub(super) fn revision_row(link: Reference, revision: u64) -> HistoryCursor {
     HistoryCursor {
@@ -53,60 +52,79 @@ pub struct LinkOrder {
 }
 
 impl Books {
-    /// Gives the customer's link, which is made if it does not exist.
-    pub async fn open_deposit_link(&self, order: LinkOrder) -> Result<DepositLink, Error> {
+    /// Gives each order its customer's link, which is made if it does not exist.
+    pub async fn open_deposit_links(
+        &self,
+        orders: Vec<LinkOrder>,
+    ) -> Result<Vec<Result<DepositLink, Error>>, Error> {
         let mut write = self.write().await?;
         let Treasury { salt, .. } = sql::only(&mut write.db).await?;
-        let id = hashed_reference(&[b"lantern/deposit", &salt.0, order.customer.as_bytes()]);
+        let customers = Vec::from_iter(orders.iter().map(|order| &order.customer));
+        let found = sql::find::<DepositLink>(&mut write.db, "customer", &customers).await?;
+        let mut revisions = write.link_revisions(&found).await?;
+        let mut links: HashMap<_, _> = (found.into_iter())
+            .map(|link| (link.customer.clone(), link))
+            .collect();
 
-        let known = sql::find::<DepositLink>(&mut write.db, "customer", &[&order.customer])
-            .await?
-            .pop();
-        let mut revision = write
-            .link_revisions(known.as_slice())
-            .await?
-            .into_values()
-            .next();
-        // A link that seems new may be in the log of an instance that is awaited.
-        let is_replaced = |metadata: &Metadata| match &known {
-            Some(known) => known.metadata != *metadata || write.awaits_instances(),
-            None => write.awaits_instances(),
-        };
-        let is_revised = order.metadata.as_ref().is_some_and(is_replaced);
-        let mut link = known.unwrap_or(DepositLink {
-            id,
-            customer: order.customer,
-            metadata: Metadata::default(),
-            received: 0,
-            created_at: write.now,
-            position: write.position(),
-        });
-        link.metadata = order.metadata.unwrap_or(link.metadata);
-        if is_revised {
-            // The time matters only against a revision that the books lack for now.
-            let next = write.now.max(revision.map_or(0, |last| last + 1));
-            sql::put(&mut write.db, &[revision_row(link.id, next)]).await?;
-            revision = Some(next);
+        let (mut answers, mut revised) = (Vec::new(), HashMap::new());
+        for LinkOrder { customer, metadata } in orders {
+            let known = links.remove(&customer);
+            // A link that seems new may be in the log of an instance that is awaited.
+            let is_replaced = |metadata: &Metadata| {
+                write.awaits_instances() || known.iter().any(|it| it.metadata != *metadata)
+            };
+            let is_revised = metadata.as_ref().is_some_and(is_replaced);
+            let mut link = known.unwrap_or_else(|| DepositLink {
+                id: hashed_reference(&[b"lantern/deposit", &salt.0, customer.as_bytes()]),
+                customer: customer.clone(),
+                metadata: Metadata::default(),
+                received: 0,
+                created_at: write.now,
+                position: write.position(),
+            });
+            link.metadata = metadata.unwrap_or(link.metadata);
+            if is_revised {
+                // The time matters only against a revision that the books lack for now.
+                let last = revisions.get(&link.id);
+                let next = write.now.max(last.map_or(0, |last| last + 1));
+                revisions.insert(link.id, next);
+                revised.insert(link.id, revision_row(link.id, next));
+            }
+            answers.push(link.clone());
+            links.insert(customer, link);
+        }
+        sql::put(&mut write.db, &Vec::from_iter(revised.into_values())).await?;
+
+        // Payments that came while restored books lacked the link.
+        let mut links: HashMap<_, _> = links.into_values().map(|it| (it.id, it)).collect();
+        // The screen sees to those of older links, and may be doing so now.
+        let position = write.position();
+        let is_new = |it: &&DepositLink| it.position == position;
+        let unwatched = links
+            .values()
+            .filter(|it| self.config.screen.is_none() || is_new(it));
+        let ids = Vec::from_iter(unwatched.map(|link| link.id));
+        let payments = sql::find::<Payment>(&mut write.db, UNMATCHED, &ids).await?;
+        let payments = write.unheld(payments).await?;
+        match self.config.screen {
+            Some(_) => write.hold(&payments).await?,
+            None => write.claim(payments, &mut links).await?,
         }
 
-        // Payments that came while restored books lacked the link. One that was refunded meanwhile stays
-        // unmatched, or its customer would be credited with money that has gone back.
-        let mut payments: Vec<Payment> =
-            sql::select(&mut write.db, UNMATCHED, &[link.id.to_string().into()]).await?;
-        payments.retain(|payment| payment.refunded == 0 && payment.refunding == 0);
-        for payment in &mut payments {
-            write.deposit(payment, &mut link);
-            write.raise(&format!("{CLAIMED}{}", payment.id), 1).await?;
+        for answer in &mut answers {
+            answer.received = links[&answer.id].received;
         }
-
-        sql::put(&mut write.db, &payments).await?;
-        sql::put(&mut write.db, std::slice::from_ref(&link)).await?;
-        write.entry.links.push(LoggedLink {
-            link: link.clone(),
-            revision,
-        });
+        let links = Vec::from_iter(links.into_values());
+        sql::put(&mut write.db, &links).await?;
+        write
+            .entry
+            .links
+            .extend(links.into_iter().map(|link| LoggedLink {
+                revision: revisions.get(&link.id).copied(),
+                link,
+            }));
         write.commit().await?;
-        Ok(link)
+        Ok(answers.into_iter().map(Ok).collect())
     }
 }
 
@@ -128,6 +146,26 @@ impl Write<'_> {
             ))
         };
         Ok(rows.into_iter().filter_map(parse).collect())
+    }
+
+    /// Makes deposits of unmatched `payments`, whose `links` the caller stores. One that was refunded meanwhile stays
+    /// unmatched, or its customer would be credited with money that has gone back.
+    pub(super) async fn claim(
+        &mut self,
+        mut payments: Vec<Payment>,
+        links: &mut HashMap<Reference, DepositLink>,
+    ) -> Result<(), Error> {
+        payments.retain(|payment| payment.refundable() == payment.amount);
+        payments.sort_by_key(|payment| payment.number);
+        let mut marks = Vec::new();
+        for payment in &mut payments {
+            if let Some(link) = links.get_mut(&payment.reference) {
+                self.deposit(payment, link);
+                marks.push(format!("{CLAIMED}{}", payment.id));
+            }
+        }
+        self.set_marks(marks).await?;
+        Ok(sql::put(&mut self.db, &payments).await?)
     }
 
     /// Has links claim again the payments that any of `marks` says they did.
@@ -161,8 +199,10 @@ async fn a_request_for_a_link_reads_no_deposit_even_of_its_own_customer() {
     sqlx::any::install_default_drivers();
     let mut db = AnyConnection::connect("sqlite::memory:").await.unwrap();
     super::migrations::migrate(&mut db).await.unwrap();
-    let explain = format!("EXPLAIN QUERY PLAN SELECT * FROM payments {UNMATCHED}");
-    let query = sqlx::query(AssertSqlSafe(explain)).bind("");
+    let explain = format!(
+        "EXPLAIN QUERY PLAN SELECT * FROM payments WHERE {UNMATCHED} IN (SELECT value FROM json_each($1))"
+    );
+    let query = sqlx::query(AssertSqlSafe(explain)).bind("[]");
     let plan: String = query.fetch_one(&mut db).await.unwrap().get("detail");
     assert!(plan.contains("unmatched_payments (reference=?)"), "{plan}");
 }

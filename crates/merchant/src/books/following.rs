@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use sqlx::AnyConnection;
 
 /// The name under which the books keep their place, among the cursors.
-const NAME: &str = "send log";
+pub(super) const NAME: &str = "send log";
 
 /// How much of the table the books hold.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -48,7 +48,11 @@ impl Place {
     /// There is none until the books have followed a table.
     pub async fn read(db: &mut AnyConnection) -> Result<Option<Self>, Error> {
         let row = sql::find::<HistoryCursor>(db, "id", &[NAME]).await?.pop();
-        let place = row.map(|row| serde_json::from_str(&row.cursor)).transpose();
+        row.as_ref().map(Self::of).transpose()
+    }
+
+    pub fn of(row: &HistoryCursor) -> Result<Self, Error> {
+        let place = serde_json::from_str(&row.cursor);
         Ok(place.map_err(|error| sqlx::Error::Decode(error.into()))?)
     }
 

@@ -3,8 +3,9 @@
 use super::{
     Books, Write,
     lane_notes::{note, store},
+    sql,
 };
-use crate::Error;
+use crate::{Error, records::HistoryCursor};
 
 impl Books {
     /// The mark `name`, which begins at zero.
@@ -25,6 +26,18 @@ impl Books {
 }
 
 impl Write<'_> {
+    /// Raises to one each of `names`, which never go higher.
+    pub(super) async fn set_marks(&mut self, names: Vec<String>) -> Result<(), Error> {
+        self.entry
+            .marks
+            .extend(names.iter().map(|name| (name.clone(), 1)));
+        let row = |id| HistoryCursor {
+            id,
+            cursor: "1".into(),
+        };
+        Ok(sql::put(&mut self.db, &Vec::from_iter(names.into_iter().map(row))).await?)
+    }
+
     /// Raises the mark `name` to `value`, in the send log too.
     pub(super) async fn raise(&mut self, name: &str, value: u128) -> Result<(), Error> {
         if note::<u128>(&mut self.db, name).await? < value {

@@ -11,7 +11,7 @@ use crate::Config;
 use lantern_postgres::Servers;
 use lantern_protocol::Network;
 use sqlx::{
-    Any, AnyPool, Error, Executor, SqlStr, Transaction,
+    Any, AnyPool, Connection as _, Error, Executor, SqlStr, Transaction,
     any::{AnyConnectOptions, AnyPoolOptions},
     pool::PoolConnection,
 };
@@ -195,7 +195,35 @@ impl Pool {
     }
 
     pub async fn begin(&self) -> Result<Transaction<'static, Any>, Error> {
-        let connection = self.acquire().await?;
+        Self::begin_on(self.acquire().await?).await
+    }
+
+    /// The same. If the server has no room for this pool, one of the connections of `lender` serves, and is then given up.
+    pub async fn begin_or_borrow(&self, lender: &Self) -> Result<Transaction<'static, Any>, Error> {
+        let borrow = async {
+            sleep(SEARCH_AFTER).await;
+            loop {
+                if let Some(mut idle) = lender.current().try_acquire() {
+                    idle.close_on_drop();
+                    if timeout(SEARCH_AFTER, idle.ping())
+                        .await
+                        .is_ok_and(|it| it.is_ok())
+                    {
+                        return idle;
+                    }
+                }
+                sleep(SEARCH_AFTER / 20).await;
+            }
+        };
+        let connection = tokio::select! {
+            biased;
+            own = self.acquire() => own?,
+            borrowed = borrow, if self.servers.is_some() => borrowed,
+        };
+        Self::begin_on(connection).await
+    }
+
+    async fn begin_on(connection: PoolConnection<Any>) -> Result<Transaction<'static, Any>, Error> {
         let begin = (!sql::is_sqlite(&connection)).then_some(SqlStr::from_static(POSTGRES_BEGIN));
         sql::in_time(Transaction::begin(connection, begin)).await
     }

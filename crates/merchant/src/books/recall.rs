@@ -4,31 +4,23 @@
 //! Each write first compares them with both, so it does not matter how they went back, or when. If they have, or if
 //! the process has just started, it *checks in*: it copies back the entries of its log that they lack. An instance's row
 //! says how much of its log they hold. `memory.rs` does the comparing, and `restoring.rs` takes in the entries.
-//!
-//! Each check-in begins a new *era*. Its number is added to those of later payments and events, so that none is
-//! given out twice, and it tells the feed to start again from the cursor in the books.
 
 use super::{
     Books, Write,
-    doubts::{AWAITED, COPIED, DOUBTS, LACKING, MENDED, OLD_DISK, REBOOTED, awaited_under},
+    doubts::{AWAITED, DOUBTS, LACKING, MENDED, OLD_DISK, REBOOTED},
     following::Place,
     halts::COMMANDED,
     lane_notes::note,
-    limits::Window,
     payouts::PayoutWrite,
     sql,
 };
 use crate::{
     Error,
-    records::{Instance, LastEntry},
+    records::Instance,
     send_log::{Cursor, SendLog, Switch},
     witness::Verdict,
 };
 use std::collections::{BTreeMap, BTreeSet};
-
-/// An era's number grows by this much in a millisecond, which is more than the count of payments or events can.
-/// The numbers stay exact in JSON until the year 2255.
-const NUMBERS_PER_MS: u64 = 1000;
 
 /// What came to light as a log was copied back.
 struct Copied {
@@ -163,71 +155,6 @@ impl Books {
 }
 
 impl Write<'_> {
-    fn row_of(&self, log: &SendLog) -> Option<&Instance> {
-        self.instances.iter().find(|row| row.id == log.instance())
-    }
-
-    /// Why `log`, as a start found it, may have forgotten something that the books have forgotten too.
-    ///
-    /// It `is_marked` if `lantern merchant halt` was run before this start. That is how an operator says that a disk
-    /// which never goes back has been restored.
-    fn doubt_about(&self, log: &SendLog, is_marked: bool) -> Option<&'static str> {
-        // A server that has run since before the reboot is on another disk, and has its own count of the log.
-        let lineages = [self.lineage.clone(), awaited_under(&self.lineage)];
-        let is_confirmed =
-            |row: &Instance| lineages.contains(&row.lineage) && row.logged == log.first_end;
-        let is_vouched_for = (self.books.config.disk_never_goes_back && !is_marked)
-            || (!sql::is_sqlite(&self.db) && self.row_of(log).is_some_and(is_confirmed));
-        match log.verdict {
-            _ if log.is_copy => Some(COPIED),
-            Verdict::Old => Some(OLD_DISK),
-            Verdict::Unknown if (log.was_witnessed || is_marked) && !is_vouched_for => {
-                Some(REBOOTED)
-            }
-            _ => None,
-        }
-    }
-
-    /// Logs this instance's last write, if it crashed or gave up between the commit and the entry.
-    pub(super) async fn finish_last_entry(&mut self) -> Result<(), Error> {
-        let is_short = |log: &&mut SendLog| {
-            let own = self.instances.iter().find(|row| row.id == log.instance());
-            own.is_some_and(|row| row.logged > log.end())
-        };
-        let Some(log) = self.turn.log.as_mut().filter(is_short) else {
-            return Ok(());
-        };
-        let found = sql::find::<LastEntry>(&mut self.db, "id", &[log.instance()]).await?;
-        for LastEntry { start, line, .. } in found {
-            if log.end() < start + line.len() as u64 {
-                // A log that lacked only this entry has not gone back.
-                let lacked_no_more = start <= log.first_end;
-                log.append(start, line).await?;
-                if lacked_no_more {
-                    log.first_end = log.end();
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// This instance's log, and how much of it the books hold. SQLite serves one machine, so the logs that this
-    /// machine kept under other names are read too: nobody else will.
-    pub(super) async fn logs_at_hand(&mut self) -> Result<Vec<(SendLog, u64)>, Error> {
-        let Some(own) = &self.turn.log else {
-            return Ok(Vec::new());
-        };
-        let mut logs = vec![own.clone()];
-        if sql::is_sqlite(&self.db) {
-            logs.extend(own.neighbours().await?);
-        }
-        let with_position = |log| {
-            let held = self.row_of(&log).map_or(0, |row| row.logged);
-            (log, held)
-        };
-        Ok(logs.into_iter().map(with_position).collect())
-    }
-
     /// Has the books await each instance whose log they may lack, and that no change of lineage has made absent.
     async fn await_the_forgotten(&mut self, logs: &[(SendLog, u64)]) -> Result<(), Error> {
         let mut is_lapse_hidden = self.books.memory().is_lapse_hidden;
@@ -262,20 +189,6 @@ impl Write<'_> {
         }
         let awaited: Vec<_> = awaited.into_values().collect();
         Ok(sql::put(&mut self.db, &awaited).await?)
-    }
-
-    /// Begins an era. Its invoices are in doubt until a read shows that the books are whole.
-    pub(super) async fn begin_era(&mut self) -> Result<(), Error> {
-        // New books number from 1.
-        if self.books.is_new && self.books.check_ins() == 0 {
-            return Ok(());
-        }
-        if self.books.config.limits.per_day.is_none() {
-            Window::forget(&mut self.db).await?;
-        }
-        let past = self.books.memory().number + 1;
-        self.totals.era = past.max(self.now * NUMBERS_PER_MS);
-        self.doubt().await
     }
 }
 

@@ -4,11 +4,11 @@ use super::Books;
 use crate::{Error, Payout, PayoutStatus};
 use lantern_protocol::Reference;
 
-/// The problem of such a payout, which is `unsigned`. No other of that status has one.
+/// The problem of such a payout, which is `unsigned`.
 pub const UNVETTED: &str = "no quorum has said yet whether its recipient's account is frozen";
 
 /// Picks a page of them, after the time `$1` and the id `$2`.
-pub const UNVETTED_PAGE: &str = "WHERE confirmed_at IS NULL AND status = 'unsigned' AND problem IS NOT NULL \
+pub const UNVETTED_PAGE: &str = "WHERE confirmed_at IS NULL AND status = 'unsigned' AND problem LIKE 'no quorum%' \
     AND (created_at, id) > ($1, $2) ORDER BY created_at, id LIMIT 1000";
 
 impl Payout {

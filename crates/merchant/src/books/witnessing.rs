@@ -21,8 +21,8 @@ impl Witnessed {
         self.0.insert(instance.into(), end);
     }
 
-    fn holds(&self, last: &LastEntry) -> bool {
-        self.0.get(&last.id).is_some_and(|&end| last.start < end)
+    fn holds(&self, instance: &str, start: u64) -> bool {
+        self.0.get(instance).is_some_and(|&end| start < end)
     }
 
     /// The last entries that this log may lack.
@@ -85,7 +85,8 @@ impl Books {
             .await?;
         drop(self.logging.read().await);
 
-        let is_logged = || (lacking.iter()).all(|last| self.memory().witnessed.holds(last));
+        let is_logged =
+            || (lacking.iter()).all(|last| self.memory().witnessed.holds(&last.id, last.start));
         if is_logged() {
             return Ok(());
         }
@@ -114,9 +115,9 @@ impl Write<'_> {
             return Ok(Vec::new());
         };
         let witnessed = self.books.memory().witnessed.clone();
-        let mut lacking = witnessed.lacking(&mut self.db).await?;
-        lacking.retain(|last| last.id != *own);
-        Ok(lacking)
+        let is_lacking = |(id, start): &&(String, u64)| id != own && !witnessed.holds(id, *start);
+        let ids = Vec::from_iter(self.last_starts.iter().filter(is_lacking).map(|(id, _)| id));
+        Ok(sql::find(&mut self.db, "id", &ids).await?)
     }
 }
 

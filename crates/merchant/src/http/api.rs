@@ -192,7 +192,7 @@ pub async fn open_deposit_link(
     metadata.as_ref().map_or(Ok(()), Metadata::check)?;
 
     let order = LinkOrder { customer, metadata };
-    let link = merchant.books.open_deposit_link(order).await?;
+    let link = merchant.link_writes.place(order).await?;
     Ok(Json(payable_link(&merchant, link)))
 }
 

@@ -1,7 +1,7 @@
 //! The API for saying that something needs no more attention.
 
 use super::{Answer, Key, Service};
-use crate::{Invoice, Payout, records::Payment};
+use crate::{Invoice, Payout, Scope, records::Payment};
 use axum::{
     Json,
     extract::{Path, State},
@@ -50,4 +50,22 @@ pub async fn dismiss_payout(
     Path(id): Path<String>,
 ) -> Answer<Payout> {
     merchant.dismiss(&caller, &id, None).await.map(Json)
+}
+
+/// Release a deposit that the screen has held
+///
+/// It becomes its customer's, and raises `deposit.received`. Scope: `approve`.
+#[utoipa::path(
+    post, path = "/payments/{id}/release", tag = "Deposits", params(("id" = String, Path)),
+    responses((status = 200, description = "The deposit", body = Payment)),
+)]
+pub async fn release_deposit(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+) -> Answer<Payment> {
+    caller.needs(&[Scope::Approve])?;
+    let payment: Payment = merchant.look_up(&id).await?;
+    merchant.books.release(&payment.id).await?;
+    merchant.look_up(&id).await.map(Json)
 }

@@ -25,7 +25,7 @@ const STALE_MS: u64 = 60_000;
 /// Picks the payouts that nobody means to wait, and that have a problem or have been due since before `$1`.
 /// Of those that a closed lane holds, below the slot `$2`, it picks only those that someone asked for.
 const STUCK: &str = "confirmed_at IS NULL AND status IN ('unsigned', 'awaiting_funds', 'signed') \
-    AND (problem IS NOT NULL OR coalesce(approved_at, created_at) < $1) \
+    AND (problem NOT LIKE 'the screen%' OR coalesce(approved_at, created_at) < $1) \
     AND (coalesce(sequence, $2) >= $2 OR requested_by IS NOT NULL)";
 
 /// Each gauge that is a count of rows: its name, its help, and its query.

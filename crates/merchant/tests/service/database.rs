@@ -261,3 +261,43 @@ async fn it_makes_do_with_the_connections_that_the_server_grants() {
     shop.pay(&id, 1000);
     shop.invoice_once(&id, "status", "paid").await;
 }
+
+/// Z3107. The writer's connection ends while readers hold all that the server then grants.
+#[tokio::test]
+async fn a_writer_that_cannot_connect_borrows_from_the_readers() {
+    let mut shop = Shop::open().await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.stop().await;
+    let mut admin = PgConnection::connect(&shop.config.database).await.unwrap();
+    let role = format!("few_{}", rand::random::<u32>());
+    let grant = format!(
+        "CREATE ROLE {role} LOGIN IN ROLE pg_read_all_stats; \
+         GRANT ALL ON SCHEMA public TO {role}; GRANT ALL ON ALL TABLES IN SCHEMA public TO {role}"
+    );
+    admin.execute(AssertSqlSafe(grant)).await.unwrap();
+    shop.config.database = (shop.config.database).replacen("lantern@", &format!("{role}@"), 1);
+    shop.start().await;
+    let path = format!("/v1/invoices/{}", shop.invoice(900).await);
+    futures_util::future::join_all((0..32).map(|_| shop.get(&path))).await;
+
+    // The next write waits for this lock, and so shows which connection is the writer's.
+    let limit = format!("ALTER ROLE {role} CONNECTION LIMIT 1");
+    admin.execute(AssertSqlSafe(limit)).await.unwrap();
+    let mut blocker = admin.begin().await.unwrap();
+    blocker
+        .execute("SELECT FROM totals FOR UPDATE")
+        .await
+        .unwrap();
+    let end = "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE pg_backend_pid() = ANY(pg_blocking_pids(pid))";
+    while blocker.fetch_optional(end).await.unwrap().is_none() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    blocker.rollback().await.unwrap();
+
+    let invoice = shop
+        .post("/v1/invoices", "after", json!({"amount": "5"}))
+        .await;
+    assert_eq!(invoice["status"], "open", "{invoice}");
+}

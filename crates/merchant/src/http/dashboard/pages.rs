@@ -462,7 +462,12 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
     let call_off = is_cancelling.then_some("the network has yet to confirm that it is cancelled");
     let causes = [payout.problem.as_deref(), call_off, halt];
     let causes = Vec::from_iter(causes.into_iter().flatten()).join(", and ");
-    let problem = (!causes.is_empty()).then(|| format!("It is waiting, because {causes}."));
+    let problem = match payout.status {
+        PayoutStatus::Cancelling | PayoutStatus::Cancelled if payout.problem.is_some() => {
+            Some("The screen has refused it.".into())
+        }
+        _ => (!causes.is_empty()).then(|| format!("It is waiting, because {causes}.")),
+    };
     Ok(Page {
         section: Some(if is_refund { "refunds" } else { "payouts" }),
         eyebrow: payout.kind.into(),
