@@ -1,6 +1,6 @@
 # A shop that is far or busy
 
-> 2027-01-10. **Partly holds.**
+> 2027-01-10, `4a23b96b`. **Partly holds.**
 
 Models that tested 0.2.0 found four things slow. Each was timed with real processes: four validators, a gateway and PostgreSQL 15 on loopback, on a machine that others kept busy. Old and new took turns, or ran side by side.
 Both were test builds, but for Z3202's old one, which was a release build.

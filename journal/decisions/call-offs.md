@@ -1,6 +1,6 @@
 # Call-offs
 
-> 2027-01-10. **Holds.**
+> 2027-01-10, `4a23b96b`. **Holds.**
 
 ## The problem
 
