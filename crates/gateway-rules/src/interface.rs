@@ -42,6 +42,9 @@ pub struct Settings {
     /// How many validators the payment feed polls ten times a second, up to `f + 1`. If all of those hide a
     /// payment, it comes from the others about three seconds later.
     pub feed_sources: usize,
+    /// Whether subscribers are shown at once what it confirms itself. Only tests of the validators' feeds turn this off.
+    #[serde(skip)]
+    pub shows_own: bool,
     /// The most padding that is sent down each new link. TCP starts slowly, and on a far link would otherwise
     /// hold up the first second of a burst.
     pub padding_kib: usize,
@@ -82,6 +85,7 @@ impl Default for Settings {
             refused_hold_ms: 3_000,
             pending_hold_ms: 8_000,
             feed_sources: 4,
+            shows_own: true,
             padding_kib: 2048,
             proof_bytes: 8 << 10,
             weights: BTreeMap::new(),

@@ -296,6 +296,14 @@ impl Gateway {
     /// The next effect to carry out.
     pub fn poll(&mut self) -> Option<Effect> {
         let effect = self.context.effects.pop_front()?;
+        if let Effect::Confirmed {
+            inclusions,
+            certificate,
+            ..
+        } = &effect
+        {
+            self.feed.show(&mut self.context, inclusions, certificate);
+        }
 
         // A sibling waits for what it passed as any client would, but hears of it on its own link.
         let sibling = match &effect {

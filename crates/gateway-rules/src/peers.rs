@@ -193,6 +193,11 @@ impl Peers {
         self.peer(validator).is_reachable(now)
     }
 
+    /// The quickest that it has answered a poll.
+    pub fn distance(&self, validator: ValidatorId) -> Duration {
+        self.peer(validator).least_round_trip.unwrap_or_default()
+    }
+
     /// How long it takes to vote, less the time that it says was spent in its queue.
     pub fn delay(&self, validator: ValidatorId) -> Duration {
         self.peer(validator).delay()

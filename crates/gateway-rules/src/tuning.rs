@@ -592,7 +592,7 @@ pub mod feed {
     /// about for every subscriber, and each audit costs a quorum read. So one source's losses bring audits forward no more often.
     pub const RARE_AUDIT_INTERVAL: Duration = Duration(60_000);
 
-    /// How often a fast source is asked what is new. It adds half of this to a payment's delay.
+    /// How often a fast source is asked what is new, and the supplier at least.
     pub const FAST_POLL_INTERVAL: Duration = Duration(100);
 
     /// The same for the other sources, which matter only if every fast one hides a payment.

@@ -55,6 +55,12 @@ pub struct Options {
     /// The SDK wallets of each shard take turns with this many lasting clients [default: each has a new one].
     #[arg(long, value_name = "N")]
     sdk_clients: Option<usize>,
+    /// So many of the load's payments a second go to merchants who follow them with the SDK, from six seconds in.
+    #[arg(long, value_name = "R", default_value_t = 0)]
+    followed: u64,
+    /// How many such merchants each shard has.
+    #[arg(long, value_name = "N", default_value_t = 500)]
+    followers: u64,
     /// Also write the whole record to this file: about 600 bytes a transfer.
     #[arg(long)]
     record: Option<PathBuf>,
@@ -142,7 +148,10 @@ impl Load {
             rate,
             self.options.record.as_deref(),
         )?;
+        let (funded, options) = (self.spec.funds.wallets, &self.options);
+        let (followers, followed) = (options.followers, options.followed);
         let sdk = sdk::Plan {
+            followers: sdk::Followers::divert(&mut rows, funded, self.shard, followers, followed)?,
             payers: std::mem::take(&mut rows.sdk_payers),
             funders: std::mem::take(&mut rows.sdk_funders),
             clients: self.options.sdk_clients.unwrap_or(0),

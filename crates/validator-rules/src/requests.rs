@@ -192,12 +192,11 @@ impl Validator {
             Request::Unseen(unseen) => serve::on_unseen(replica, net, to, &unseen)?,
             Request::Payments { accounts, from } => {
                 serve::on_scan(replica, net, to, from, |stretch| {
-                    Lookup::Payments(accounts, replica.hasher().clone(), stretch)
+                    Lookup::Payments(accounts, stretch)
                 });
             }
             Request::Notices { recipients, from } => {
-                let lookup =
-                    |stretch| Lookup::Notices(recipients, replica.hasher().clone(), stretch);
+                let lookup = |stretch| Lookup::Notices(recipients, stretch);
                 serve::on_scan(replica, net, to, from, lookup);
             }
             Request::Export(from) => serve::on_scan(replica, net, to, from, Lookup::Export),

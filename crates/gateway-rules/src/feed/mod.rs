@@ -3,11 +3,11 @@
 //! A payment is in the feed of every honest validator, unless that validator got it inside a
 //! checkpoint or has pruned it, and then the validator says so. We cannot know who is honest, so we
 //! follow them all: each is a *source*. That is cheap because they are asked only for *notices*,
-//! which name the payments to watched accounts in 24 bytes each. One source, the *supplier*, is
-//! asked ten times a second, and for the receipts of what it names. The others' notices only check on
-//! it: a few *fast* ones as often, and the rest every two seconds. One that names a payment which the
-//! supplier does not deliver waits for a [turn](turns) to fetch it. If that one is fast, and its page
-//! is the first to bring a payment, it becomes the supplier.
+//! which name the payments to watched accounts in 24 bytes each. A near source, the [*supplier*](roles), is
+//! asked at every step, and for the receipts of what it names. The others' notices only check on
+//! it: a few *fast* ones ten times a second, and the rest every two seconds. One that names a payment which the
+//! supplier does not deliver waits for a [turn](turns) to fetch it. What this gateway confirms itself is
+//! [shown](Feed::show) at once.
 //!
 //! Subscribers share one position in each feed, so an idle one costs nothing but its account in the
 //! polls. A stretch behind that position which one subscriber has yet to be shown is a
@@ -29,6 +29,7 @@
 
 mod audits;
 mod holes;
+mod roles;
 mod room;
 mod source;
 mod subscriber;
@@ -42,13 +43,14 @@ use super::{
     tuning::{cost, feed as tuning, quorum_calls::CALLER_TIMEOUT},
 };
 use lantern_protocol::{
-    Address, Bundle, Position, ValidatorId,
+    Address, Bundle, Certificate, Inclusion, Position, ValidatorId,
     api::{Code, PaymentEvent},
     wire::{Notices, Payments, Reply},
 };
 use lantern_safety::Instant;
+use roles::{Role, Roles};
 use room::Room;
-use source::{FeedSource, Role};
+use source::FeedSource;
 use std::collections::{BTreeMap, BTreeSet};
 use subscriber::Subscribers;
 use turns::Turns;
@@ -62,8 +64,9 @@ pub struct Feed {
     room: Room,
     /// One for each validator, in order, while anyone subscribes.
     sources: Vec<FeedSource>,
-    /// The first is the supplier.
-    fast: Vec<ValidatorId>,
+    roles: Roles,
+    /// The bytes that [`Self::show`] has copied, less what each step since has allowed.
+    shown: usize,
     /// New payments have turns of their own, since anyone can bring a backlog.
     news_turns: Turns,
     backlog_turns: Turns,
@@ -188,20 +191,17 @@ impl Feed {
         {
             return;
         }
-        let role = role_of(&self.fast, from);
+        let role = self.roles.of(from);
         let source = &mut self.sources[usize::from(from)];
         let is_due = source.is_fetching_due(id);
         let news = source.hear(context.now, role, &mut self.subscribers, id, reply);
         for turns in [&mut self.news_turns, &mut self.backlog_turns] {
             turns.end(context.now, (from, id));
         }
-        if is_due
-            && !news.is_empty()
-            && let Some(place) = self.fast.iter().position(|&it| it == from)
-        {
-            self.fast.swap(0, place);
+        if is_due && !news.is_empty() {
+            self.roles.brought_news(context.now, from);
         }
-        if self.fast.first() == Some(&from) {
+        if self.roles.of(from) == Role::Supplier {
             source.fetch_due(context, &self.subscribers);
         }
 
@@ -210,11 +210,29 @@ impl Feed {
         }
     }
 
+    /// Gives subscribers the receipts that a payer is being given. No cursor moves, so whatever this leaves out comes from
+    /// the validators.
+    pub fn show(&mut self, context: &mut Context, paid: &[Inclusion], certificate: &Certificate) {
+        let is_on = context.settings.shows_own && self.subscribers.len() > 0;
+        if !is_on || self.shown >= tuning::COPIED_PER_PAGE {
+            return;
+        }
+        let shared = self.subscribers.share_own(paid, certificate);
+        self.shown += shared.bytes;
+        for (ticket, bundles) in shared.served {
+            if !bundles.is_empty() {
+                self.emit(context, ticket, bundles);
+            }
+        }
+    }
+
     pub fn tick(&mut self, context: &mut Context, reads: &mut Reads) {
         if self.sources.is_empty() || context.now < self.next_step {
             return;
         }
         self.next_step = context.now + tuning::STEP;
+        let allowed = tuning::FAST_BYTES_PER_MILLI * tuning::STEP.0 as usize;
+        self.shown = self.shown.saturating_sub(allowed);
 
         self.learn_positions(context);
         if !self.waiting.is_empty() && self.has_enough_positions(context) {
@@ -223,7 +241,7 @@ impl Feed {
             }
         }
 
-        self.choose_fast(context);
+        self.roles.choose(context);
         self.poll(context);
 
         let mut with_new_losses = BTreeSet::new();
@@ -318,7 +336,7 @@ impl Feed {
         let (now, subscribers) = (context.now, &self.subscribers);
         let (mut with_news, mut with_old_news) = (Vec::new(), Vec::new());
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
-            let role = role_of(&self.fast, validator);
+            let role = self.roles.of(validator);
             source.watch(context, role, subscribers);
             if role == Role::Supplier {
                 source.fetch_due(context, subscribers);
@@ -331,25 +349,21 @@ impl Feed {
         }
 
         while self.news_turns.is_free(now)
-            && let Some(next) = self.news_turns.next(context, &mut with_news, &self.fast)
+            && let Some(next) = self
+                .news_turns
+                .next(context, &mut with_news, self.roles.fast())
         {
-            let (source, role) = (
-                &mut self.sources[usize::from(next)],
-                role_of(&self.fast, next),
-            );
+            let (source, role) = (&mut self.sources[usize::from(next)], self.roles.of(next));
             if let Some(id) = source.fetch_news(context, role, subscribers) {
                 self.news_turns.begin(now, next, id);
             }
         }
         while self.backlog_turns.is_free(now)
-            && let Some(next) = self
-                .backlog_turns
-                .next(context, &mut with_old_news, &self.fast)
+            && let Some(next) =
+                self.backlog_turns
+                    .next(context, &mut with_old_news, self.roles.fast())
         {
-            let (source, role) = (
-                &mut self.sources[usize::from(next)],
-                role_of(&self.fast, next),
-            );
+            let (source, role) = (&mut self.sources[usize::from(next)], self.roles.of(next));
             if let Some(id) = source.read_backlog(context, role, true, subscribers) {
                 self.backlog_turns.begin(now, next, id);
             }
@@ -359,38 +373,12 @@ impl Feed {
         // cursor. So the sources take turns at its notices too, and together they are asked once a step.
         let count = self.sources.len();
         for next in (self.last_backlog + 1..).take(count).map(|it| it % count) {
-            let role = role_of(&self.fast, next as ValidatorId);
+            let role = self.roles.of(next as ValidatorId);
             let asked = self.sources[next].read_backlog(context, role, false, subscribers);
             if asked.is_some() {
                 self.last_backlog = next;
                 break;
             }
-        }
-    }
-
-    /// Keeps the fast sources that still answer, and replaces the others. One is the nearest
-    /// validator. The rest are drawn at random, since Byzantine validators could arrange to be the
-    /// nearest, and would then delay every payment until a slow source showed it.
-    fn choose_fast(&mut self, context: &mut Context) {
-        let mut prompt = context.peers.prompt(context.now);
-        self.fast.retain(|validator| prompt.contains(validator));
-        if prompt.len() <= context.network.faults() {
-            // All of these could be Byzantine, so wait for more to choose from.
-            return;
-        }
-
-        if self.fast.is_empty() {
-            self.fast.push(prompt[0]);
-        }
-        prompt.retain(|validator| !self.fast.contains(validator));
-        let wanted = context
-            .settings
-            .feed_sources
-            .clamp(1, context.network.faults() + 1);
-        while self.fast.len() < wanted
-            && let Some(validator) = context.pick(&mut prompt)
-        {
-            self.fast.push(validator);
         }
     }
 
@@ -449,13 +437,5 @@ impl Feed {
         context
             .effects
             .push_back(Effect::Payments { ticket, event });
-    }
-}
-
-fn role_of(fast: &[ValidatorId], validator: ValidatorId) -> Role {
-    match fast.iter().position(|&it| it == validator) {
-        Some(0) => Role::Supplier,
-        Some(_) => Role::Fast,
-        None => Role::Slow,
     }
 }

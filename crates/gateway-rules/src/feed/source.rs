@@ -10,6 +10,7 @@
 
 use super::{
     holes::{Hole, Holes, Loss, Poll, before_both},
+    roles::Role,
     subscriber::{Subscriber, Subscribers},
 };
 use crate::{
@@ -24,16 +25,6 @@ use lantern_protocol::{
 };
 use lantern_safety::{Duration, Instant};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// What a source is used for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Role {
-    /// It is asked often what is new, and at once for the receipts.
-    Supplier,
-    /// It is asked as often, so that a supplier that is late is soon found out.
-    Fast,
-    Slow,
-}
 
 /// The poll that asks what is new.
 enum Watch {
@@ -720,12 +711,7 @@ impl FeedSource {
         let mut next = now;
         if page.until >= page.end {
             self.ended = Some(*asked);
-            next = *asked
-                + if role != Role::Slow {
-                    tuning::FAST_POLL_INTERVAL
-                } else {
-                    tuning::SLOW_POLL_INTERVAL
-                };
+            next = *asked + role.interval(subscribers.followed());
         }
 
         self.watch = Watch::PausedUntil(next);

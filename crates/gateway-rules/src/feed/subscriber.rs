@@ -7,7 +7,7 @@
 use super::vouches::Vouches;
 use crate::{Client, Ticket, context::Context, tuning::feed as tuning};
 use lantern_protocol::{
-    Address, Bundle, Inclusion, ValidatorId,
+    Address, Bundle, Certificate, Inclusion, ValidatorId,
     wire::{MAX_WATCHED, Notice, Notices},
 };
 use lantern_safety::Instant;
@@ -87,6 +87,11 @@ pub struct Subscribers {
 impl Subscribers {
     pub fn len(&self) -> usize {
         self.all.len()
+    }
+
+    /// How many accounts they follow, each as often as it is followed.
+    pub fn followed(&self) -> usize {
+        self.by_prefix.len()
     }
 
     pub fn contains(&self, ticket: Ticket) -> bool {
@@ -290,6 +295,28 @@ impl Subscribers {
         }
 
         self.forget_if_full();
+        shared
+    }
+
+    /// As [`Self::share`], among all who are `paid` under one `certificate`.
+    pub fn share_own(&mut self, paid: &[Inclusion], certificate: &Certificate) -> Shared {
+        let prefix = |inclusion: &Inclusion| Notices::prefix(&inclusion.transfer.recipient);
+        let is_watched = |it: &&Inclusion| self.watchers(prefix(it)).next().is_some();
+        let inclusions = Vec::from_iter(paid.iter().filter(is_watched).cloned());
+        if inclusions.is_empty() {
+            return Shared::default();
+        }
+        let paid = BTreeSet::from_iter(inclusions.iter().map(prefix));
+        let tickets = BTreeSet::from_iter(paid.into_iter().flat_map(|it| self.watchers(it)));
+        let watched = Bundle {
+            inclusions,
+            certificate: certificate.clone(),
+        };
+        let mut shared = self.share(&[watched], &Vec::from_iter(tickets));
+        // Each of a long list's accounts is looked for, whether or not it is paid.
+        let tickets = (shared.served.iter().map(|it| &it.0)).chain(&shared.left_out);
+        let accounts: usize = tickets.map(|it| self.all[it].accounts.len()).sum();
+        shared.bytes += accounts * tuning::SEEN_COST;
         shared
     }
 

@@ -8,7 +8,7 @@ use lantern_gateway_rules::{Cursor, Effect, Gateway, Input, Settings, Ticket};
 use lantern_protocol::{Digest, Verify, api::PaymentEvent, wire::Request};
 use std::collections::BTreeSet;
 
-const SHOP: u64 = 1_000_000;
+pub const SHOP: u64 = 1_000_000;
 
 pub fn subscribe(world: &mut World, gateway: usize, ticket: Ticket, cursor: Option<&str>) {
     let cursor = cursor.map(|text| text.parse().unwrap());
@@ -257,14 +257,14 @@ fn liars_cannot_raise_a_false_gap() {
     assert_none_missed(&world, &[1]);
 }
 
-/// The fast sources: those that have been asked what is new at least half as often as any.
+/// The fast sources: those that have been asked what is new at least a tenth as often as the supplier.
 fn polled_often(world: &World) -> BTreeSet<usize> {
     let mut polls = vec![0; world.validators.len()];
     for (to, request) in world.requests() {
         polls[usize::from(to[0])] += usize::from(matches!(request, Request::Notices { .. }));
     }
     let most = *polls.iter().max().unwrap();
-    BTreeSet::from_iter((0..polls.len()).filter(|&it| 2 * polls[it] >= most))
+    BTreeSet::from_iter((0..polls.len()).filter(|&it| 10 * polls[it] >= most))
 }
 
 pub fn asked_for_receipts(world: &World) -> BTreeSet<usize> {

@@ -1,7 +1,7 @@
 //! Z3501. What the payment feed costs a gateway, counted in certificates, when pages are late or validators lie.
 
 use crate::{
-    feed::{amounts, asked_for_receipts, assert_none_missed, subscribe, trade},
+    feed::{SHOP, amounts, asked_for_receipts, assert_none_missed, subscribe, trade},
     scripted::Role,
     world::World,
 };
@@ -102,4 +102,48 @@ fn liars_that_sit_on_their_turns_do_not_keep_out_the_one_validator_that_keeps_a_
         world.run(15_000);
         assert_none_missed(&world, &[1]);
     }
+}
+
+/// How long after its payer the shop is shown one more payment.
+fn lag(world: &mut World) -> u64 {
+    let (paid, shown) = (world.confirmed.len(), amounts(world, 1).len());
+    world.submit(0, 1, vec![world.transfer(world.now, 0, SHOP, world.now)]);
+    while world.confirmed.len() == paid {
+        world.run(1);
+    }
+    let confirmed = world.now;
+    while amounts(world, 1).len() == shown {
+        assert!(world.now < confirmed + 60_000, "it never came");
+        world.run(1);
+    }
+    world.now - confirmed
+}
+
+#[test]
+fn a_payment_through_the_shops_own_gateway_is_shown_at_once_and_only_once() {
+    let mut world = World::with_settings(4, 200, Default::default());
+    subscribe(&mut world, 0, 1, None);
+    world.run(3_000);
+    assert_eq!(lag(&mut world), 0);
+    world.run(5_000);
+    assert_eq!(amounts(&world, 1).len(), 1);
+}
+
+/// Only the first validator is near.
+#[test]
+fn a_near_supplier_is_prompt_and_has_its_place_again_after_it_was_late() {
+    let mut world = World::new(13, 200);
+    world.round_trips[0] = 4;
+    world.run(3_000);
+    subscribe(&mut world, 1, 1, None);
+    world.run(3_000);
+    let slowest = |world: &mut World| (0..9).map(|_| lag(world)).max();
+    assert!(slowest(&mut world) <= Some(35));
+
+    world.validators[0].role = Role::Censor;
+    assert!(lag(&mut world) > 200);
+    world.validators[0].role = Role::Honest;
+    world.run(11_000);
+    assert!(slowest(&mut world) <= Some(35));
+    assert_none_missed(&world, &[1]);
 }

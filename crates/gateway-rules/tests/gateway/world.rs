@@ -78,8 +78,13 @@ pub fn wallet(number: u64) -> SecretKey {
 }
 
 impl World {
+    /// Its subscribers get every payment from the validators, whichever gateway confirmed it.
     pub fn new(size: ValidatorId, round_trip: Millis) -> Self {
-        Self::with_settings(size, round_trip, Settings::default())
+        let settings = Settings {
+            shows_own: false,
+            ..Settings::default()
+        };
+        Self::with_settings(size, round_trip, settings)
     }
 
     /// Loses all that is on its way.

@@ -4,8 +4,11 @@
 //! So each payment here comes from a wallet of its own, with a new client that lists every gateway. Each goes to a
 //! merchant who has subscribed to its payments, and is timed twice: until the payer has verified it, and the merchant.
 
+mod followers;
 mod merchants;
 mod taps;
+
+pub use followers::Followers;
 
 use super::Run;
 use crate::{
@@ -16,7 +19,7 @@ use crate::{
 use anyhow::Result;
 use lantern_checker::{Act, Event};
 use lantern_client::{Client, Error};
-use lantern_protocol::{Address, Transfer, encode};
+use lantern_protocol::{Address, Network, Transfer, encode};
 use merchants::Merchants;
 use std::sync::Arc;
 use tokio_util::task::TaskTracker;
@@ -27,6 +30,8 @@ pub struct Plan {
     pub payers: Vec<Wallet>,
     /// Each funds one of the wallets whose [taps] are timed.
     pub funders: Vec<Wallet>,
+    /// The merchants who follow the load's own payments.
+    pub followers: Followers,
     /// How many lasting clients they take turns with. With none, each has a new one.
     pub clients: usize,
     /// The gateways that they list first.
@@ -68,6 +73,9 @@ pub fn start(run: &Arc<Run>, plan: Plan) -> Result<()> {
     let lasting = (0..plan.clients.min(count)).map(|_| clients.connect());
     clients.lasting = lasting.collect::<Result<_, _>>()?;
     let (merchants, feeds) = Merchants::open(&clients, count)?;
+    // With a network of their own, followers are not spared the signatures that the load has checked.
+    let apart = Client::new(Network::new(run.network.genesis().clone())?, &clients.urls)?;
+    (run.tasks).spawn(plan.followers.follow(run.clone(), apart, plan.span));
     let clients = Arc::new(clients);
 
     let payments = TaskTracker::new();

@@ -23,6 +23,8 @@ pub struct Second {
     pub sdk_merchant: Latencies,
     /// Payments by shipped wallets, from the call of `pay` until their merchants had verified them.
     pub tap: Latencies,
+    /// The load's payments to merchants who follow them, until those had verified them.
+    pub followed: Latencies,
     /// Confirmed payments of both kinds that their merchants have not seen.
     pub merchant_missed: u64,
     /// How many of the reads' proofs had each size, in bytes.
@@ -108,6 +110,7 @@ impl Second {
         self.sdk_confirm.merge(&other.sdk_confirm);
         self.sdk_merchant.merge(&other.sdk_merchant);
         self.tap.merge(&other.tap);
+        self.followed.merge(&other.followed);
         self.merchant_missed += other.merchant_missed;
         for (&bytes, count) in &other.proof_sizes {
             *self.proof_sizes.entry(bytes).or_default() += count;

@@ -16,6 +16,9 @@ pub struct SdkFigures {
     taps: u64,
     tap_ms: Spread,
     merchant_missed: u64,
+    followed: u64,
+    followed_unseen: u64,
+    followed_ms: Spread,
 }
 
 impl SdkFigures {
@@ -31,12 +34,18 @@ impl SdkFigures {
             taps: total.tap.due,
             tap_ms: total.tap.spread(),
             merchant_missed: total.merchant_missed,
+            followed: total.followed.due,
+            followed_unseen: (total.followed.due).saturating_sub(total.followed.finished),
+            followed_ms: total.followed.spread(),
         }
     }
 }
 
 impl fmt::Display for SdkFigures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.followed > 0 {
+            writeln!(f, "followed   {}: {}", self.followed, self.followed_ms)?;
+        }
         if self.sdk_offered == 0 {
             return Ok(());
         }

@@ -2,8 +2,9 @@
 //!
 //! There is no index by recipient. A merchant's payments are found by reading the feed, as an indexer
 //! would, and each request reads a bounded stretch of it. The last few seconds are still in memory, so a
-//! gateway that keeps up costs one table lookup for each transfer.
+//! gateway that keeps up costs one [bit's test](super::watched) for each transfer.
 
+use super::watched::Watched;
 use crate::weight::entry_weight;
 use crate::{
     disk::{Disk, read_batch, read_entry, read_entry_with},
@@ -13,7 +14,7 @@ use lantern_protocol::{
     Address, Batch, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Slot, Transfer,
     wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Reply, RequestError},
 };
-use lantern_safety::{Hasher, LogIndex};
+use lantern_safety::LogIndex;
 use std::{collections::BTreeMap, sync::Arc};
 
 #[derive(Debug)]
@@ -22,8 +23,8 @@ pub(crate) enum Lookup {
     Receipt(Slot, LogIndex),
     /// The entries in the records at these indexes, and whether they may share their batches.
     Entries(Vec<LogIndex>, bool),
-    Payments(Vec<Address>, Hasher, Stretch),
-    Notices(Vec<u64>, Hasher, Stretch),
+    Payments(Vec<Address>, Stretch),
+    Notices(Vec<u64>, Stretch),
     Export(Stretch),
     Blob(Digest),
 }
@@ -46,18 +47,20 @@ impl Lookup {
         match self {
             Self::Receipt(slot, index) => entry(index)
                 .and_then(|entry| {
-                    bundle(network, &entry, |transfer| transfer.slot() == slot)?
+                    let is_wanted = |transfer: &Transfer| transfer.slot() == slot;
+                    let transfers = entry.transfers();
+                    let found = (0..transfers.len()).filter(|&leaf| is_wanted(&transfers[leaf]));
+                    bundle(network, &entry, found.collect(), is_wanted)?
                         .receipts()
                         .next()
                 })
                 .map_or(not_kept, |receipt| Reply::Receipt(Box::new(receipt))),
             Self::Entries(indexes, may_share) => entries(disk, indexes, may_share),
-            Self::Payments(accounts, hasher, mut stretch) => {
-                let mut watched = hashbrown::HashSet::<Address, _>::with_hasher(hasher);
-                watched.extend(accounts);
-                let is_wanted = |transfer: &Transfer| watched.contains(&transfer.recipient);
+            Self::Payments(accounts, mut stretch) => {
+                let watched = Watched::accounts(accounts);
                 let (bundles, until, gap) = stretch.scan(disk, |entry| {
-                    let bundle = bundle(network, &entry, is_wanted)?;
+                    let bundle =
+                        bundle(network, entry, watched.leaves(entry), |it| watched.has(it))?;
                     Some((bundle.size(), bundle))
                 });
                 Reply::Payments(Payments {
@@ -67,13 +70,11 @@ impl Lookup {
                     gap,
                 })
             }
-            Self::Notices(recipients, hasher, mut stretch) => {
-                let mut watched = hashbrown::HashSet::with_hasher(hasher);
-                watched.extend(recipients);
-                let is_wanted =
-                    |transfer: &Transfer| watched.contains(&Notices::prefix(&transfer.recipient));
+            Self::Notices(recipients, mut stretch) => {
+                let watched = Watched::prefixes(recipients);
                 let (found, until, gap) = stretch.scan(disk, |entry| {
-                    let found = notices(network, &entry, is_wanted);
+                    let leaves = certified(network, entry, watched.leaves(entry)).into_iter();
+                    let found = Vec::from_iter(leaves.map(|it| Notice::of(&entry.transfers()[it])));
                     Some((found.len() * REPLY_BYTES / MAX_NOTICES, found))
                 });
                 Reply::Notices(Notices {
@@ -85,7 +86,7 @@ impl Lookup {
             }
             Self::Export(mut stretch) => {
                 let (entries, until, gap) =
-                    stretch.scan(disk, |entry| Some((entry_weight(&entry), entry)));
+                    stretch.scan(disk, |entry| Some((entry_weight(entry), entry.clone())));
                 Reply::Export(Export {
                     entries,
                     until,
@@ -104,7 +105,7 @@ impl Stretch {
     fn scan<T>(
         &mut self,
         disk: &dyn Disk,
-        mut pick: impl FnMut(Entry) -> Option<(usize, T)>,
+        mut pick: impl FnMut(&Entry) -> Option<(usize, T)>,
     ) -> (Vec<T>, Position, bool) {
         let first = self.from.max(LogIndex(disk.first()));
         let mut gap = self.gap || self.from < first;
@@ -127,14 +128,14 @@ impl Stretch {
 
             let speed = if at_hand.is_some() { MEMORY_SPEEDUP } else { 1 };
             let entry = match at_hand {
-                Some(entry) => Ok(Some(Arc::unwrap_or_clone(entry))),
-                None => read_entry(disk, index),
+                Some(entry) => Ok(Some(entry)),
+                None => read_entry(disk, index).map(|it| it.map(Arc::new)),
             };
             gap |= entry.is_err();
             let Ok(Some(entry)) = entry else { continue };
             scanned += entry_weight(&entry) / speed;
 
-            match pick(entry) {
+            match pick(&entry) {
                 Some((size, _)) if !budget.take(size) => {
                     until.index = index.0;
                     break;
@@ -193,16 +194,8 @@ fn entries(disk: &dyn Disk, indexes: Vec<LogIndex>, may_share: bool) -> Reply {
     }
 }
 
-/// Notices of the certified transfers of `entry` that are `wanted`.
-fn notices(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Vec<Notice> {
-    let notice = |leaf: usize| Notice::of(&entry.transfers()[leaf]);
-    Vec::from_iter(leaves(network, entry, wanted).into_iter().map(notice))
-}
-
-/// The leaves of `entry` that are certified and `wanted`. Few are wanted, so that is asked first.
-fn leaves(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Vec<usize> {
-    let transfers = entry.transfers();
-    let mut leaves = Vec::from_iter((0..transfers.len()).filter(|&leaf| wanted(&transfers[leaf])));
+/// Those `leaves` of `entry` that are certified.
+fn certified(network: &Network, entry: &Entry, mut leaves: Vec<usize>) -> Vec<usize> {
     if !leaves.is_empty() {
         let certified = entry.certified(network);
         leaves.retain(|leaf| {
@@ -213,11 +206,16 @@ fn leaves(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) 
     leaves
 }
 
-/// Receipts for the certified transfers of `entry` that are `wanted`, if there are any.
-fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Option<Bundle> {
+/// Receipts for the certified transfers of `entry` that are `wanted`, if there are any. They are at these `leaves`.
+fn bundle(
+    network: &Network,
+    entry: &Entry,
+    leaves: Vec<usize>,
+    wanted: impl Fn(&Transfer) -> bool,
+) -> Option<Bundle> {
     match entry {
         Entry::Batch(batch, certificate) => {
-            let leaves = leaves(network, entry, wanted);
+            let leaves = certified(network, entry, leaves);
             let builder = (!leaves.is_empty()).then(|| InclusionBuilder::new(batch))?;
             let inclusions = leaves
                 .into_iter()

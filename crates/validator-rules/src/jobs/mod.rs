@@ -6,6 +6,7 @@ mod lookup;
 mod reconcile;
 mod shards;
 mod state_rows;
+mod watched;
 
 pub(super) use build::{Builder, Built, Hint, Slice};
 pub(super) use keep::{Draft, Kept};
