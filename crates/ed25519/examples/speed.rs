@@ -16,7 +16,7 @@ fn library(claims: &[Claim<'_>]) -> bool {
 }
 
 fn kernel(claims: &[Claim<'_>]) -> bool {
-    lantern_ed25519::verify(claims, &mut rand::rng()).expect("this processor has IFMA")
+    lantern_ed25519::verify(claims, &mut rand::rng()).expect("the kernel needs AVX-512 IFMA")
 }
 
 fn main() {

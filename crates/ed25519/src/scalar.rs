@@ -5,7 +5,7 @@
 
 use crypto_bigint::{U256, const_monty_params, modular::ConstMontyForm};
 
-const ORDER: &str = "1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed";
+pub const ORDER: &str = "1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed";
 const_monty_params!(Order, U256, ORDER);
 type Residue = ConstMontyForm<Order, { U256::LIMBS }>;
 

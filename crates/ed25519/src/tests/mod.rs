@@ -6,6 +6,7 @@ mod ranges;
 use crate::{
     Check, Claim, Kernel,
     batch::{self, Scratch},
+    decode::{CHAINS, decode},
     field::{Element, Loose},
     guard::{Guard, library_accepts},
     lanes::{LANES, Lanes as _},
@@ -13,6 +14,7 @@ use crate::{
     self_test::{self, Sample},
     windows::{LANE_BITS, Layout},
 };
+use crypto_bigint::U256;
 use rand::{CryptoRng, RngExt as _, SeedableRng as _, rngs::StdRng};
 use ranges::Ranged;
 
@@ -86,6 +88,42 @@ fn the_self_tests_answers_are_a_librarys() {
         let mut samples = self_test::valid();
         forge(&mut samples);
         assert!(!claims(&samples).iter().all(library_accepts));
+    }
+}
+
+/// Errors that cancel under just these weights pass, so all 128 bits of each are the generator's.
+#[test]
+fn only_knowing_the_weights_lets_forgeries_cancel() {
+    let (layout, order) = (Layout::ALL[3], U256::from_be_hex(crate::scalar::ORDER));
+    let mut random = StdRng::seed_from_u64(0);
+    let (_key_of_the_table, a, b): ([u64; 4], u128, u128) = random.random();
+    let difference =
+        |a, b| U256::from_u128(a).sub_mod(&U256::from_u128(b), &order.to_nz().unwrap());
+    let forged = [difference(b, layout.bias()), difference(layout.bias(), a)].map(|error| {
+        let mut sample = self_test::valid().pop().unwrap();
+        sample.signature[32..].copy_from_slice(&error.to_le_bytes());
+        sample
+    });
+
+    let passes = |seed| {
+        OnRanges.check(
+            &claims(&forged),
+            Some(layout),
+            &mut StdRng::seed_from_u64(seed),
+        )
+    };
+    assert_eq!([0, 1].map(passes), [true, false]);
+}
+
+/// The equation would hide a missing check here, since a point off the curve nearly always fails it too.
+#[test]
+fn a_y_decodes_exactly_when_a_library_decodes_it() {
+    for y in 0..32 {
+        let mut encodings = [[[0; 32]; LANES]; CHAINS];
+        let encoding = &mut encodings[y / LANES % CHAINS][y % LANES];
+        encoding[0] = y as u8;
+        let is_point = ed25519_zebra::VerificationKey::try_from(*encoding).is_ok();
+        assert_eq!(decode::<Ranged>(&encodings, &mut Vec::new()), is_point);
     }
 }
 
