@@ -27,7 +27,7 @@ The aim was 1.1, and we missed it. The last step sorts the points for each lane,
 | Prefetching the signature cache's cells | None that we could show: 1.8% of the verifying threads before, and 2.1% after, in one noisy pair |
 
 With the kernel alone, `solo --committee 100 --wallets 40000000 --gateways 24 --cores 4 --crash-rate 0.01 --reads 300` took 4.75 and 3.9 µs a transfer at 800,000 a second, and 9.9 at 150,000. Its store was in memory.
-A third run at 800,000, with the two small changes and a load average near 190, settled only 437,000 a second. **The aim of 2.5 µs was not met.**
+A third run at 800,000, with the two small changes and a load average near 190, settled only 437,000 a second. One that was offered a million, at a load near 100, settled 702,000 at 4.3 µs. **The aims of 2.5 µs and a million on four cores were not met.** We got no quiet machine with IFMA.
 
 **Without IFMA nothing changed.** On an idle EPYC that lacks it, that command at 150,000 took 28.3, 29.0 and 28.2 µs before, and 29.6, 28.9 and 28.3 after. We met no Intel or ARM processor. ARM now uses `ed25519-zebra` where gateways used Commonware's, and `vpmullq` may be slow on Intel.
 
