@@ -40,3 +40,13 @@ In `gateway-rules/tests/gateway/asking.rs`, `validators_do_not_count_as_voting_a
 A gateway lost its link to one honest validator of four, and a liar cast no vote, or only refusals. After 20 s it had paid nobody, and still counted a quorum as voting. The second and third rules came of that. Nobody else has attacked the third.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof fails except for an idle gateway: a 503 breaks no promise, and a liar whose vote is needed can already bring one about by falling silent.
+
+## Another argument, for a second reader
+
+It answers that reader with a history in which no liar's vote is needed. In both, one validator of four is out of reach. A sound transfer has two votes, and the third validator, V, has refused it for 5 s, for want of funds. Other payers get receipts with V's vote.
+
+1. The absent one is honest. V lies, and those payers are its accomplices.
+2. The absent one lies. V is honest, and behind, since the liar has given the other two a credit inside [a stock](L2-spoiled-turns.md). Those payers are everyone else.
+
+The gateway gets the same messages. To say 503 in 1 is to say it in 2, at every gateway at once, and load balancers then stop a network that pays.
+A rule could weigh how many are paid against how many are stuck, which would make both attacks dearer. It was not built.

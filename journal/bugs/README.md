@@ -521,7 +521,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U27](U27-one-key-opened-the-phrase.md) | 2 | one key opened the browser wallet's phrase | Fixed |
 | [U28](U28-weak-sslmode.md) | 2 | A server was believed with no check of its certificate | Fixed |
 | [U30](U30-two-limits-around-midnight.md) | 2 | A stolen key could take two days' limits around midnight | Fixed |
-| [U31](U31-a-revoked-roster-opens.md) | 3 | a roster that operators have revoked may still open | Open |
+| [U31](U31-a-revoked-roster-opens.md) | 3 | a roster that operators have revoked may still open | Partly fixed |
 | [U32](U32-join-follows-redirects.md) | 3 | `lantern join` follows redirects, and may quote a gateway | Fixed |
 | [U33](U33-a-proxy-that-passes-the-header-on.md) | 3 | Behind a proxy that only passes `X-Forwarded-For` on, clients choose who they count as | Open |
 | [U34](U34-answers-held-in-the-kernel.md) | 3 | Strangers hold a validator's answers in the kernel | Partly fixed |

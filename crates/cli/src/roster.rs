@@ -215,7 +215,7 @@ async fn approve(file: &Path, args: &validator::Args, out: Output) -> Result<()>
         );
     }
     let prose = format!(
-        "{}\nYour validator backs it from now on. Once a quorum has, it is too late to revoke,\n\
+        "{}\nYour validator backs it from now on. Once a quorum has, it may be too late to revoke,\n\
          and no validator can recover on a build that knows nothing of rosters.",
         summary(&draft, rosters)
     );
@@ -227,8 +227,8 @@ fn revoke(args: &validator::Args, out: Output) -> Result<()> {
     let was_approved = lantern_node::revoke(&args.load()?)?;
     let prose = match was_approved {
         true => {
-            "Your validator backs no draft from now on. If a quorum has backed it already, it may open all the same:\n\
-             see `lantern roster status`."
+            "Your validator signs for no draft from now on. If it has seen a quorum's backings, the draft may open all the same:\n\
+             `lantern roster status` then says `bound` or `final`."
         }
         false => "No draft was approved.",
     };

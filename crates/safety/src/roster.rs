@@ -5,7 +5,7 @@
 //!
 //! 1. It *backs* the draft that its operator approves, unless it holds a bond for another. A *bond* is a quorum's backings
 //!    of one draft in one turn. It logs the latest bond that it is given.
-//! 2. It *commits* to the draft of its bond, in that bond's turn. A quorum of those makes the roster *final*.
+//! 2. It *commits* to the draft of its bond, in that bond's turn, if its operator still approves that. A quorum of those makes the roster *final*.
 //! 3. Once it has logged that, it votes to *open* the roster. A quorum of those opens it, and its version then applies.
 //!
 //! Each ballot is above all that it has signed for rival drafts, by turn and then by step (`roster/signed.rs`). So it backs one
@@ -93,7 +93,8 @@ impl Safety {
         let can_run = |roster: &Roster| roster.protocol <= Protocol::NEWEST;
 
         let bond = next.filter(|next| next.step == Step::Back);
-        let commit = bond.map(|bond| (&bond.roster, bond.turn, Step::Commit));
+        let commit = bond.filter(|bond| approved == Some(&bond.roster));
+        let commit = commit.map(|bond| (&bond.roster, bond.turn, Step::Commit));
 
         let decided = next.filter(|next| next.step == Step::Commit);
         let open = decided.filter(|decided| can_run(&decided.roster));

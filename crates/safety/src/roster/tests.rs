@@ -92,7 +92,8 @@ fn a_bond_holds_until_a_later_one_replaces_it() {
     let (mut node, a, b) = (Node::voting(), draft(1), draft(2));
     let turn = node.turn();
     node.safety.learn_roster(proof(&a, turn, Step::Back));
-    assert_eq!(node.ballots(Some(&b)), [a.ballot(turn, Step::Commit)]);
+    assert_eq!(node.ballots(Some(&b)), []);
+    assert_eq!(node.ballots(Some(&a)), [a.ballot(turn, Step::Commit)]);
 
     let mut node = node.crash().joined();
     node.wait(TURN * 2);
@@ -112,7 +113,7 @@ fn it_commits_in_no_turn_that_it_has_left() {
     let (mut node, a, b) = (Node::voting(), draft(1), draft(2));
     node.ballots(Some(&b));
     (node.safety).learn_roster(proof(&a, node.turn() - 1, Step::Back));
-    assert_eq!(node.ballots(Some(&b)), []);
+    assert_eq!(node.ballots(Some(&a)), []);
 }
 
 #[test]
@@ -167,7 +168,7 @@ fn the_chain_the_bond_and_the_last_ballot_outlive_pruning() {
     (node.safety).learn_roster(proof(&first, 1, Step::Open));
     let between = node.safety.wal().end();
     (node.safety).learn_roster(proof(&second, node.turn(), Step::Back));
-    assert_eq!(node.ballots(None).len(), 1);
+    assert_eq!(node.ballots(Some(&second)).len(), 1);
     let after = node.safety.wal().end();
     node.safety.relog_state(after, Vec::new());
     node.sync();

@@ -126,7 +126,6 @@ fn a_bond_that_one_validator_is_shown_must_be_finished_though_operators_have_swi
 
 /// Bug U31.
 #[test]
-#[should_panic(expected = "a revoked roster opens")]
 fn a_roster_that_every_honest_operator_has_revoked_never_opens() {
     let mut cluster = with_the_liar(old_network());
     let [draft, _] = rivals(&cluster);
