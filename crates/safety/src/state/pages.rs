@@ -1,6 +1,7 @@
 //! The list that holds one shard's accounts.
 
 use lantern_protocol::Account;
+use std::ops::Range;
 
 /// A list that grows without moving. Shards fill at the same pace, so if each moved to a larger block, none
 /// would fit in a block that another had left, and the allocator would keep gigabytes of them.
@@ -36,6 +37,11 @@ impl Pages {
 
     pub fn sorted(&self) -> usize {
         self.sorted as usize
+    }
+
+    pub fn place(&self) -> Range<usize> {
+        let Range { start, end } = self.first.as_ptr_range();
+        start.addr()..end.addr()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &[Account]> {

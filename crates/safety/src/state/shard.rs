@@ -5,7 +5,7 @@
 
 use super::pages::Pages;
 use lantern_protocol::Account;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 #[derive(Debug)]
 pub(super) struct Shard {
@@ -57,6 +57,10 @@ impl Shard {
 
     pub fn len(&self) -> usize {
         self.loan.as_ref().map_or(self.own.len(), |loan| loan.len)
+    }
+
+    pub fn place(&self) -> Range<usize> {
+        (self.loan.as_ref()).map_or(self.own.place(), |loan| loan.pages.place())
     }
 
     /// The accounts `from` a place on.
