@@ -142,6 +142,13 @@ pub(crate) fn gone(outcome: io::Result<()>) -> io::Result<()> {
     })
 }
 
+/// Allocates the first `bytes` of a file that will grow, if there is room, so that its syncs need not. Its length stays as it
+/// is, and to set that gives back the rest.
+pub(crate) fn set_room_aside(file: &File, bytes: u64) {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes).ok();
+}
+
 /// Drops a synced file from the page cache. Otherwise the log fills the cache, and the kernel must
 /// reclaim pages just when a vote needs memory.
 pub(crate) fn uncache(file: &File) {
