@@ -1,116 +1,94 @@
-//! Has the verifying threads take the host's faults on the ledger, and not the one thread that runs the rules.
+//! Has many threads take the host's faults on the ledger, and not the one that runs the rules.
 //!
 //! A virtual machine's host may unmap memory that is in use, as when it balances NUMA nodes. The guest sees nothing, but that its
-//! next touch of each 4 KiB takes 3 µs. For 40 million accounts that is two seconds of the rules' time, and if that validator
+//! next touch of each page takes 3 µs. For 40 million accounts that is two seconds of the rules' time, and if that validator
 //! is needed for a quorum, every payment waits. See `journal/decisions/fresh-memory.md`.
 //!
-//! So whoever verifies a batch times the reading of a few of its rows. If that is slow, it reads them all. The rules may be
-//! changing or freeing those rows, so the kernel does the reading, and what it reads is thrown away.
+//! So a thread times the reading of a few pages now and then. If that is slow, all cores read them all. The rules may be
+//! changing or freeing those pages, so the kernel does the reading, and what it reads is thrown away.
 
-use lantern_protocol::{Account, Address, Batch};
-use lantern_validator_rules::{Row, Rows, shard_of};
-use parking_lot::Mutex;
-use std::{
-    ops::Range,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use crate::{config::cores, hub::Hub};
+use lantern_net::{give_way, thread_time};
+use std::{ops::Range, time::Duration};
 
-/// How many rows are timed.
-const PROBED: usize = 6;
+const PAGE: usize = 4 << 10;
+/// How many bytes of pages are timed together.
+const PROBE: usize = 32 * PAGE;
 
-/// Where in memory each shard's rows lately were. If that has changed, it costs only time.
-#[derive(Default)]
-pub(crate) struct Paging(Mutex<Arc<[Range<usize>]>>);
-
-impl Paging {
-    pub fn set(&self, shards: impl Iterator<Item = Range<usize>>) {
-        let shards = shards.collect();
-        *self.0.lock() = shards;
-    }
-
-    /// Sees that the `rows` of `batch` are mapped. Returns whether they seemed not to be.
-    pub fn bring_in(&self, batch: &Batch, rows: &[Rows]) -> bool {
-        self.bring_in_by(batch, rows, read)
-    }
-
-    fn bring_in_by(
-        &self,
-        batch: &Batch,
-        rows: &[Rows],
-        mut read: impl FnMut(&[usize]) -> Duration,
-    ) -> bool {
-        let shards = self.0.lock().clone();
-        let place = |address: &Address, Row(row)| {
-            let shard = shards.get(shard_of(address))?;
-            Some(shard.start + row as usize * size_of::<Account>()).filter(|at| shard.contains(at))
-        };
-        let transfers = batch.transfers();
-
-        // Senders are in order, so these are spread over the ledger. A busy account's row is always mapped, and counts once.
-        let runs = batch.runs().step_by(batch.runs().count().div_ceil(PROBED));
-        let senders =
-            runs.filter_map(|run| place(&transfers[run.start].sender, rows[run.start][0]));
-        let probed = Vec::from_iter(senders);
-
-        // A second reading shows what this machine takes with no fault. Cache misses alone make the first about twice that.
-        let is_slow = probed.len() > PROBED / 2 && read(&probed) > 5 * read(&probed);
-        if is_slow {
-            let both = (transfers.iter().zip(rows)).flat_map(|(one, &[from, to])| {
-                [place(&one.sender, from), place(&one.recipient, to)]
+/// The life of the thread.
+pub(crate) fn run(hub: &Hub) -> ! {
+    give_way(5);
+    loop {
+        std::thread::sleep(Duration::from_millis(100));
+        let shards = hub.ledger_places.lock().clone();
+        let drawn = shards.get(rand::random_range(0..shards.len().max(1)));
+        if drawn.is_some_and(|shard| is_unmapped(shard.clone(), read)) {
+            hub.metrics.paged_in.inc();
+            std::thread::scope(|scope| {
+                for part in shards.chunks(shards.len().div_ceil(cores())) {
+                    let read_all = || part.iter().for_each(|shard| _ = read(shard.clone()));
+                    std::thread::Builder::new()
+                        .spawn_scoped(scope, read_all)
+                        .ok();
+                }
             });
-            read(&Vec::from_iter(both.flatten()));
         }
-        is_slow
     }
 }
 
-/// Has the kernel read a byte at each of these `places`, and says how long that took. It may refuse.
-fn read(places: &[usize]) -> Duration {
-    let began = Instant::now();
+/// Whether each of the first three probes of `shard` takes thrice as long as it does again. Cache misses alone do not double it.
+fn is_unmapped(shard: Range<usize>, mut read: impl FnMut(Range<usize>) -> Duration) -> bool {
+    let mut probes = (0..3)
+        .map(|nth| shard.start + nth * PROBE)
+        .map(|at| at..at + PROBE);
+    probes.all(|probe| probe.end <= shard.end && read(probe.clone()) > 3 * read(probe))
+}
+
+/// Has the kernel read a byte of each page in `place`, and says how much processor time that took. It may refuse.
+fn read(place: Range<usize>) -> Duration {
+    let began = thread_time();
     #[cfg(target_os = "linux")]
     {
         use nix::sys::uio::{RemoteIoVec, process_vm_readv};
         let (me, mut bytes) = (nix::unistd::Pid::this(), [0; 1_024]);
-        for places in places.chunks(bytes.len()) {
-            let wanted = Vec::from_iter(places.iter().map(|&base| RemoteIoVec { base, len: 1 }));
-            process_vm_readv(me, &mut [std::io::IoSliceMut::new(&mut bytes)], &wanted).ok();
+        let pages = Vec::from_iter(place.step_by(PAGE).map(|base| RemoteIoVec { base, len: 1 }));
+        for pages in pages.chunks(bytes.len()) {
+            process_vm_readv(me, &mut [std::io::IoSliceMut::new(&mut bytes)], pages).ok();
         }
     }
-    began.elapsed()
+    thread_time() - began
 }
 
 #[test]
-fn all_of_a_batchs_rows_are_read_only_if_a_few_are_slow_at_first() {
-    use lantern_protocol::{Digest, Reference, Transfer};
-    let transfer = |shard: u8| Transfer {
-        sender: Address(
-            [0, shard << 6, 1, 1, 1, 1, 1, 1]
-                .repeat(4)
-                .try_into()
-                .unwrap(),
-        ),
-        sequence: 0,
-        recipient: Address([0, 0, 2, 2].repeat(8).try_into().unwrap()),
-        amount: 1,
-        reference: Reference::default(),
+fn only_pages_that_are_slow_at_first_and_quick_again_pass_for_unmapped() {
+    let judge = |probes: usize, micros: &[u64]| {
+        let mut times = micros.iter().map(|&micros| Duration::from_micros(micros));
+        is_unmapped(0..probes * PROBE, |_| times.next().unwrap())
     };
-    let batch = Batch::new(1, (0..4).map(transfer).collect(), Digest::default()).unwrap();
-    let rows = [Row(0), Row(1), Row(2), Row::UNKNOWN].map(|recipient| [Row(1), recipient]);
-    let paging = Paging::default();
-    paging.set((1..5).map(|shard| 1_000 * shard..1_000 * shard + 128));
+    assert!(judge(3, &[120, 20, 120, 20, 120, 20]));
+    assert!(!judge(3, &[120, 20, 120, 20, 30, 20]));
+    assert!(!judge(3, &[120, 120]));
+    assert!(!judge(0, &[]));
+}
 
-    let last_read = |first_takes| {
-        let (mut took, mut last) = (Duration::from_micros(first_takes), Vec::new());
-        paging.bring_in_by(&batch, &rows, |places| {
-            last = places.to_vec();
-            std::mem::replace(&mut took, Duration::from_micros(2))
-        });
-        last
+/// A fresh mapping faults as an unmapped one does, and the guest can count that.
+#[cfg(target_os = "linux")]
+#[test]
+fn reading_maps_each_page_and_is_harmless_where_there_is_none() {
+    use std::os::unix::fs::FileExt as _;
+    let fresh = Vec::<u8>::with_capacity(64 << 20);
+    let start = fresh.as_ptr().addr().next_multiple_of(PAGE) + (4 << 20);
+    let place = start..start + 2_000 * PAGE;
+    let map = std::fs::File::open("/proc/self/pagemap").unwrap();
+    let mapped = || {
+        let mut entries = vec![0; place.len() / PAGE * 8];
+        map.read_exact_at(&mut entries, (start / PAGE * 8) as u64)
+            .unwrap();
+        entries.chunks(8).filter(|entry| entry[7] >= 128).count()
     };
-    assert_eq!(last_read(5), [1_064, 2_064, 3_064, 4_064]);
-    assert_eq!(last_read(20), [1_064, 1_000, 2_064, 1_064, 3_064, 4_064]);
 
-    // Nothing is mapped at those places.
-    paging.bring_in(&batch, &rows);
+    assert_eq!(mapped(), 0);
+    read(place.clone());
+    assert_eq!(mapped(), 2_000);
+    read(0..PROBE);
 }

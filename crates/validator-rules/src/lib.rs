@@ -65,8 +65,7 @@ pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};
 pub use lantern_core::Time;
 pub use lantern_safety::{
-    Extension, Locator, Lock, LogIndex, Record, RecoveryState, Row, Rows, anchor, reports_needed,
-    shard_of,
+    Extension, Locator, Lock, LogIndex, Record, RecoveryState, anchor, reports_needed,
 };
 pub use replica::{Defences, Located};
 pub use restore::{Damaged, Identity, Restore, UNKNOWN_RECEIPTS};

@@ -39,14 +39,6 @@ impl Located {
         Self(Found::Stake { owner, stake })
     }
 
-    /// The rows of each transfer, if it is of a batch.
-    pub fn rows(&self) -> &[Rows] {
-        match &self.0 {
-            Found::Rows(_, rows) => rows,
-            Found::Stake { .. } => &[],
-        }
-    }
-
     /// The rows, if they are those of `batch`.
     pub(super) fn rows_of(self, batch: &Batch) -> Option<Vec<Rows>> {
         match self.0 {
