@@ -36,7 +36,7 @@ pub(crate) fn run(hub: &Hub) -> ! {
     }
 }
 
-/// Whether each of the first three probes of `shard` takes thrice as long as it does again. Cache misses alone do not double it.
+/// Whether each of the first three probes of `shard` takes thrice as long as it does again. Cache misses alone at most double it.
 fn is_unmapped(shard: Range<usize>, mut read: impl FnMut(Range<usize>) -> Duration) -> bool {
     let mut probes = (0..3)
         .map(|nth| shard.start + nth * PROBE)

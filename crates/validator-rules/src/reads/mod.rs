@@ -287,7 +287,7 @@ impl Reads {
         }
     }
 
-    /// The locks that reads have waited for `since` a time, for the finisher: at `most` so many for each account read.
+    /// The locks that reads have waited for `since` a time, for the finisher: at `most` so many.
     pub fn take_stuck_locks(
         &mut self,
         replica: &Replica,

@@ -269,18 +269,28 @@ impl Waits {
         }
     }
 
-    /// The locks that are still open though a pass found them by `time`: the oldest, at `most` so many for each account
-    /// that is read. Each is given only once.
+    /// The locks that are still open though a pass found them by `time`: the oldest, and at `most` so many, which the
+    /// accounts that are read share alike. Each is given only once.
+    ///
+    /// No more could be finished in a period. When certificates are late nearly every lock is stuck, and to make them all
+    /// overdue would take the time that the backlog needs.
     pub fn take_stuck(&mut self, time: Instant, locks: &Locks, most: usize) -> Vec<Slot> {
         let mut stuck = Vec::new();
-        for wait in self.accounts.values_mut() {
+        let mut lists = Vec::from_iter(self.accounts.values_mut().filter_map(|wait| {
             let reported = wait.locks.partition_point(|one| one.is_reported);
-            let old = (wait.locks.range_mut(reported..)).take_while(|one| one.found_at <= time);
-            let slots = old.map(|one| {
+            let old = wait.locks.partition_point(|one| one.found_at <= time);
+            (reported < old).then(|| wait.locks.range_mut(reported..old))
+        }));
+
+        // The short lists go first, and leave the rest of their shares to the long ones.
+        lists.sort_by_key(|list| std::cmp::Reverse(list.len()));
+        while let Some(list) = lists.pop() {
+            let share = (most - stuck.len()).div_ceil(lists.len() + 1);
+            let slots = list.map(|one| {
                 one.is_reported = true;
                 one.slot
             });
-            stuck.extend(slots.filter(|&slot| locks.has(slot)).take(most));
+            stuck.extend(slots.filter(|&slot| locks.has(slot)).take(share));
         }
         stuck
     }
@@ -350,4 +360,27 @@ fn own_and_overdue_locks(replica: &Replica, account: Address) -> Found {
         slots: locked.map(|all| all.sender().slot(all.last())).collect(),
         has_skipped: frozen.next().is_some() || may_have_dropped,
     }
+}
+
+#[test]
+fn the_accounts_that_are_read_share_what_a_period_can_finish() {
+    use crate::replica::tests::{ALICE, BOB, batch, pay, voting};
+    let mut replica = voting();
+    let mut lock = |sender, count| {
+        let run = Vec::from_iter((0..count).map(|sequence| pay(sender, sequence, 1)));
+        drop(replica.vote(&batch(&run), Source::GATEWAYS).unwrap());
+        let slots = Vec::from_iter(run.iter().map(|one| one.transfer.slot()));
+        (run[0].transfer.recipient, slots)
+    };
+    let (many, few) = (lock(BOB, 12), lock(ALICE, 4));
+
+    let mut waits = Waits::new(replica.hasher().clone());
+    for (account, slots) in [many.clone(), few.clone()] {
+        let has_skipped = false;
+        waits.list(&mut replica, account, Found { slots, has_skipped });
+    }
+    let mut take = |most| waits.take_stuck(replica.now().steady, replica.safety().locks(), most);
+    assert_eq!(take(6), [&few.1[..3], &many.1[..3]].concat());
+    assert_eq!(take(6), [&few.1[3..], &many.1[3..8]].concat());
+    assert_eq!(take(6), many.1[8..]);
 }

@@ -15,7 +15,7 @@ use lantern_protocol::{
 use lantern_safety::{CertifiedEntry, Hints, Known, Permit, Replay, Row, SHARDS, Setup};
 
 pub(crate) const ALICE: Address = Address([0x11; 32]);
-const BOB: Address = Address([0x22; 32]);
+pub(crate) const BOB: Address = Address([0x22; 32]);
 const RESERVE: u64 = 10;
 /// What Alice and Bob can each spend at first.
 const FUNDS: u64 = 1_000;
@@ -143,7 +143,7 @@ fn equivocation(sender: Address, sequence: u64) -> Equivocation {
     }
 }
 
-fn batch(transfers: &[SignedTransfer]) -> SignedBatch {
+pub(crate) fn batch(transfers: &[SignedTransfer]) -> SignedBatch {
     SignedBatch::new(NOW.wall.0, transfers.to_vec()).unwrap()
 }
 
