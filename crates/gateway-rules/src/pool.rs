@@ -14,6 +14,7 @@ mod doubts;
 mod homes;
 mod leaving;
 mod retries;
+mod schedule;
 mod sender;
 mod sendings;
 mod stall;
@@ -31,7 +32,8 @@ use hashbrown::HashMap;
 use lantern_protocol::{Lane, SignedTransfer, Slot, api::Code};
 use lantern_safety::Instant;
 use lantern_wallet_rules::calls_off;
-use sender::{Schedule, Sender, State};
+use schedule::Schedule;
+use sender::{Sender, State};
 use std::{
     cmp::Reverse,
     collections::{BTreeSet, BinaryHeap},

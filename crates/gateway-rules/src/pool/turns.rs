@@ -4,7 +4,8 @@
 
 use super::{
     Pool,
-    sender::{Schedule, Sender, State},
+    schedule::Schedule,
+    sender::{Sender, State},
 };
 use crate::{
     clients::{Checking, Owner},
