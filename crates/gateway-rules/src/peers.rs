@@ -279,6 +279,11 @@ impl Peers {
         self.peer(validator).answered
     }
 
+    /// When its link last opened.
+    pub fn connected(&self, validator: ValidatorId) -> Instant {
+        self.peer(validator).connected
+    }
+
     /// Whether its link has been opened anew since then.
     pub fn has_reconnected(&self, validator: ValidatorId, since: Instant) -> bool {
         self.peer(validator).connected > since

@@ -18,7 +18,11 @@ use super::{
     context::{Context, RequestId},
     relay,
     tally::Tally,
-    tuning::{flow::LONGEST_SPAN, peers::PROMPT, round as tuning},
+    tuning::{
+        flow::LONGEST_SPAN,
+        peers::{OUTAGE_AFTER, PROMPT},
+        round as tuning,
+    },
     verdict::Verdict,
     vouching::Vouching,
 };
@@ -460,9 +464,17 @@ impl Round {
             has_declined,
         } in &mut self.awaited
         {
-            let is_due = now >= *sent + tuning::RESEND_BACKOFF.limit((*sent - self.issued) / 2);
+            // One that is back from an outage may need a round trip to be ready, and the whole window waits for it. So the
+            // backoff begins afresh.
+            let back = context.peers.connected(*validator);
+            let backoff = if self.quorum_at.is_none() && back >= self.issued + OUTAGE_AFTER {
+                (back.max(*sent) - back).max(tuning::RESEND_CHECK_INTERVAL * 2)
+            } else {
+                tuning::RESEND_BACKOFF.limit((*sent - self.issued) / 2)
+            };
+            let is_due = now >= *sent + backoff;
             let lacks_it = *has_declined || context.peers.has_lost(*validator, *sent);
-            let is_believed = is_late || context.peers.has_reconnected(*validator, *sent);
+            let is_believed = is_late || back > *sent;
             if is_due && lacks_it && is_believed && context.peers.is_up(*validator) {
                 *sent = now;
                 *has_declined = false;

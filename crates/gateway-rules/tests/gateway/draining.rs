@@ -75,6 +75,25 @@ fn a_batch_that_waited_out_an_outage_does_not_close_the_window() {
     assert_eq!(world.gateways[0].load().1, window);
 }
 
+/// One that was paused for long asks its peers before it votes again.
+#[test]
+fn a_batch_that_waited_out_an_outage_soon_goes_again_to_a_validator_that_was_not_ready() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::Dark);
+    world.submit(0, 1, pay(&world, 0..1, 1));
+    world.forget_queue(1);
+    set_links(&mut world, 0..1, 0..2, false);
+    world.run(8_000);
+
+    world.cast(1..2, Role::Joining);
+    set_links(&mut world, 0..1, 1..2, true);
+    world.run(150);
+    assert!(world.confirmed.is_empty());
+    world.cast(1..2, Role::Honest);
+    world.run(250);
+    assert_eq!(world.confirmed.len(), 1);
+}
+
 /// How many certificates a validator gets on a new link, if the old one broke so long after a payment's was sent.
 fn certificates_sent_again(after_ms: u64) -> usize {
     let mut world = World::new(4, 100);
