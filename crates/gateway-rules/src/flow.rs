@@ -88,6 +88,8 @@ pub struct Flow {
     share: Share,
     /// How many transfers are only waiting for far validators.
     on_their_way: usize,
+    /// By how much the next quorum is overdue.
+    overdue: Duration,
     /// What is owed for repeats. They may go on while one more lot of receipts would pay that.
     repeats: RateLimit<1>,
     last_refund: u64,
@@ -110,6 +112,7 @@ impl Flow {
             ),
             share: Share::new(context.settings.siblings + 1),
             on_their_way: 0,
+            overdue: Duration::ZERO,
             repeats: RateLimit::default(),
             last_refund: 0,
             lap: None,
@@ -176,6 +179,13 @@ impl Flow {
         self.on_their_way = on_time.map(|(_, transfers)| transfers).sum();
     }
 
+    /// Takes the time at which the oldest batch was issued that has no quorum yet.
+    pub fn set_unanswered(&mut self, now: Instant, issued: Option<Instant>) {
+        let voted = self.waits.0.front().map(|(at, _)| *at);
+        let silence = issued.map(|issued| now - issued.max(voted.unwrap_or(issued)));
+        self.overdue = silence.unwrap_or_default() - self.round_trip() - tuning::CALM_INTERVAL * 2;
+    }
+
     fn is_calm(&self) -> bool {
         self.standing_queue <= tuning::CALM_INTERVAL
     }
@@ -229,8 +239,8 @@ impl Flow {
             self.standing_queue / 2
         };
         let excess = self.standing_queue - tuning::CALM_INTERVAL;
-        eased
-            .min(excess)
+        // In an outage the window would otherwise fill with small batches, and validators would begin their drain with those.
+        (eased.min(excess).max(self.overdue))
             .min(longest)
             .max(self.calm_interval(context))
     }

@@ -429,6 +429,8 @@ impl Submit {
         let prompt = (rounds.values()).filter(|round| round.is_prompt(context));
         let prompt = prompt.map(|round| (round.issued, round.batch.signatures.len()));
         self.flow.set_prompt(context.now, prompt);
+        let unanswered = rounds.values().find(|round| round.quorum_at.is_none());
+        (self.flow).set_unanswered(context.now, unanswered.map(|round| round.issued));
         self.rounds = rounds;
     }
 

@@ -75,6 +75,22 @@ fn a_batch_that_waited_out_an_outage_does_not_close_the_window() {
     assert_eq!(world.gateways[0].load().1, window);
 }
 
+#[test]
+fn few_batches_go_into_an_outage_that_has_broken_no_link_yet() {
+    let mut world = World::new(7, 4);
+    let pay_for = |world: &mut World, steps: std::ops::Range<u64>| {
+        for step in steps {
+            world.submit(0, 1, pay(world, 10 * step..10 * (step + 1), 1));
+            world.run(5);
+        }
+        world.gateways[0].meter().batches
+    };
+    let before = pay_for(&mut world, 0..100);
+    (0..3).for_each(|validator| world.stall(validator, 2_000));
+    let during = pay_for(&mut world, 100..500) - before;
+    assert!(during <= before, "{during} batches in four times as long");
+}
+
 /// One that was paused for long asks its peers before it votes again.
 #[test]
 fn a_batch_that_waited_out_an_outage_soon_goes_again_to_a_validator_that_was_not_ready() {
