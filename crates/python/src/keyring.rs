@@ -4,7 +4,7 @@ use crate::{
     client::Client,
     errors::{failed, failed_after, invalid, parse},
     values::{Balance, Deposit, Deposited, Receipt, Screened, Sent, Transfer},
-    waiting::{duration, wait, wait_showing},
+    waiting::{duration, show, wait, wait_showing},
     wallet::Asked,
 };
 use lantern_client::{self as client, Error, Payment};
@@ -220,10 +220,7 @@ impl Keyring {
             let arguments = (what, done.load(Relaxed), total);
             match &self.progress {
                 Some(progress) => progress.call1(py, arguments).map(drop),
-                None => (py
-                    .import("lantern_pay.progress")?
-                    .call_method1("show", arguments))
-                .map(drop),
+                None => show(py, arguments),
             }
         })
     }

@@ -46,6 +46,12 @@ pub fn wait_showing<T: Send>(
     }
 }
 
+/// Tells the user what a call is doing, how much is done, and of how much.
+pub fn show(py: Python<'_>, progress: (&str, usize, usize)) -> PyResult<()> {
+    let module = py.import("lantern_pay.progress")?;
+    module.call_method1("show", progress).map(drop)
+}
+
 /// A forked child has none of the runtime's threads, and would wait for ever.
 fn runtime() -> PyResult<&'static Runtime> {
     static RUNTIME: OnceLock<(u32, std::io::Result<Runtime>)> = OnceLock::new();

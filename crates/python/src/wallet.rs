@@ -4,12 +4,16 @@ use crate::{
     client::Client,
     errors::{bad_link, failed, failed_after, invalid, parse, raise},
     values::{Cancellation, Hold, Moved, Receipt, Sent},
-    waiting::wait,
+    waiting::{show, wait, wait_showing},
 };
 use lantern_client::{self as client, Error, Fate, KeyFile, Payment, PaymentLink, Phrase, Thaw};
 use lantern_protocol::MAX_RUN;
 use pyo3::prelude::*;
-use std::{path::PathBuf, slice};
+use std::{
+    path::PathBuf,
+    slice,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 use tokio::time::Instant;
 
 #[pyfunction]
@@ -180,8 +184,13 @@ impl Wallet {
             &self.0
         };
         let wallet = wallet.since(Instant::now(), payments.len());
-        let work = wallet.pay_all(&payments, |_| ());
-        let sent = self.paying(py, &payments, work)?;
+        let done = AtomicUsize::new(0);
+        let work = wallet.pay_all(&payments, |it| done.store(it, Relaxed));
+        let sent = wait_showing(py, work, || match payments.len() > MAX_RUN {
+            true => show(py, ("paying", done.load(Relaxed), payments.len())),
+            false => Ok(()),
+        })?;
+        let sent = self.paying(py, &payments, async { sent })?;
 
         let beaten = sent.iter().filter(|it| it.fate == Fate::Beaten).count();
         if beaten > 0 {

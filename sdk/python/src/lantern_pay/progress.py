@@ -1,4 +1,4 @@
-"""What a keyring does about a long call, unless it is given a function of your own."""
+"""How a long call shows its progress. A keyring can be given a function of your own instead."""
 
 import sys
 
