@@ -8,4 +8,9 @@
 
 **Cause.** Neither was profiled. By reading, some of the outbox's queries have no index, and a restore must fetch the whole history within one call's timeout.
 
-**Test.** There is none yet.
+**Mended in part.** A review no longer reads the rows that its own folder signed: the outbox notes how far it has no gap, and has indexes of the rows from elsewhere and of those with no receipt. The gain was not timed.
+
+**What is left.** A link, and the command's check for a retyped id, still read every row. An index of contents would mend that, but would dirty a page for each row of a payout. A restored folder still reads all that was signed elsewhere, and Z3206 is as it was.
+[A keyring](../decisions/the-keyring.md#cost-and-history) has none of these.
+
+**Test.** `a_review_reads_little_of_a_long_history_and_still_finds_each_gap`, for what is mended. There is none for the rest.

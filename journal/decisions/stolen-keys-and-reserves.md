@@ -23,3 +23,14 @@ In a model's trial, `thaw --lost-device` said "This account can send", and the o
 
 A proof also holds a neighbouring chunk when an account lies at an edge. Without that, an account could seem absent, or a closed lane pass for the highest, and its held money for spendable.
 A challenge is hashed, and signed under `lantern/control` with the network's id. So its bytes have one length and one prefix, whatever the auditor types.
+
+## Measured
+
+Single runs of the command, on a local network and a busy machine. A move took under 0.1 s.
+
+| Accounts | Sign | Prove | Verify | The proof |
+|---|---|---|---|---|
+| 1,000 | 0.15 s | 0.07 s | 0.03 s | 133 KB |
+| 1,000,000 | 5.0 s (50 s of processor time) | 2.8 s | 1.5 s | 132 MB |
+
+The larger proof was dated three minutes back, in the middle of a list of fees, since no checkpoint had come after that. Nobody but a validator can ask for one.

@@ -44,4 +44,38 @@ A cursor that was only a number would, after a restore, point into another order
 
 ## Measured
 
-`lantern-lab keyring --accounts 1000000 --rate 5000 --seconds 20`, with four validators, two gateways and an indexer on the same 12 cores of a machine at a load of 98, opened in 23 s, held 475 MiB, and had a p99 of 746 ms through the kill.
+Every run is here. Each had four validators and an indexer on the same machine (Zen 5, with IFMA), whose 32 cores stood at a load of 75 to 100 from other work. No run had a violation.
+`lantern-lab keyring` had two gateways, and all of it ran on 12 cores. Each run has one kill. Times are in ms.
+
+| Accounts | Rate, seconds | Open | Paid a second | Confirmed: p50, p99, worst | Deposit: p99 | Paying again after | MiB |
+|---|---|---|---|---|---|---|---|
+| 1,000,000 | 5,000, 30 | 21.5 s | 4,969 | 199, 631, 750 | 2,458 | 294 | 502 |
+| The same | 5,000, 30 | 21.0 s | 4,968 | 182, 524, 827 | 1,802 | 248 | 511 |
+| The same, an earlier build at usual priority | 5,000, 20 | 23.1 s | 4,940 | 250, 746, 1,010 | 2,982 | 304 | 475 |
+| 1,000, that build, on shared cores | 2,000, 6 | 0.5 s | 1,956 | 197, 463, 591 | 1,589 | 219 | 162 |
+| 1,000 | 5,000, 10 | 0.3 s | 4,833 | 236, 655, 773 | 1,655 | 169 | 240 |
+| 100,000 | 5,000, 10 | 2.1 s | 4,928 | 156, 574, 728 | 1,753 | 211 | 368 |
+| The same, with every disk in memory | 5,000, 10 | 2.2 s | 4,930 | 146, 565, 723 | 1,557 | 207 | 369 |
+| The same, with `--restore` | 5,000, 10 | 2.3 s | 3,782 | 186, **1,376**, 8,362 | 2,425 | 525 | 512 |
+| The same, at three times the aim | 15,000, 10 | 2.1 s | 12,029 | 2,884, **4,031**, 4,241 | 5,046 | 709 | 964 |
+
+From Python, against `lantern localnet --indexer`, which has one gateway, on shared cores, once each:
+
+| Step | 1,000 | 1,000,000 |
+|---|---|---|
+| Open | 0.07 s | 37 s |
+| Fund, from one wallet | 0.4 s | 201 s, and 1.5 GiB |
+| Read every balance | 0.02 s | 35 s |
+| Stream every deposit | 0.13 s | 32 s |
+| Pay from each | 0.16 s, with no kill | 31 s for half, a kill, and 58 s for the whole list again; 1.2 GiB |
+| Restore from the phrase: open; every deposit | 0.5 s; 0.04 s | 42 s; 27 s, and the old cursor still fitted |
+| Repeat paid ids there | 0.3 s | 17 s for 50,000 |
+
+A payment takes about 650 bytes of disk, and a deposit 800. Nothing is pruned.
+
+## What stands in the way
+
+- **Opening** is the read: a gateway gives one address 40,000 balances a second. Deriving and signing with a million keys took 5 s.
+- **After a restore** each account fetches its receipts by itself, at about 3,000 a second. The pass that finds deposits could bring those in too.
+- **Above about 12,000 a second** it falls behind on these cores. That was not profiled. Our guess that syncs made the median was wrong: with disks in memory it fell by 10 ms.
+- Not measured: 100 validators, a wide area, or following an indexer while the network is at its full load.
