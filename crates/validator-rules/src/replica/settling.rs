@@ -31,6 +31,7 @@ impl Replica {
                 self.overdue.on_quorum(&seen.batch);
             }
         }
+        self.note_certificate(from);
         let Some(seen) = self.batches.get(&certificate.header) else {
             return;
         };
