@@ -108,34 +108,6 @@ fn beside_prompt_certificates_a_stranger_that_keeps_crashing_waits_little_each_t
     }
 }
 
-#[test]
-fn only_a_stranger_that_has_lately_sent_a_certificate_is_waited_for() {
-    let [unknown, certifier] = [false, true].map(|has_certified| {
-        let mut cluster = cluster_of(4, 0);
-        let stranger = match has_certified {
-            true => cluster.client(),
-            false => cluster.add_client(),
-        };
-        let mut steps = 0;
-        for step in 0..60 {
-            let batch = cluster.batch(&[cluster.founding.transfer(BOB, step, BOB, 1)]);
-            let certificate = cluster.collect(&batch, ALL, &[]);
-            cluster.tell(cluster.client(), 0..4, Request::Certify(certificate));
-            if step == 20 {
-                let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
-                cluster.tell(stranger, [0], Request::Vote(batch));
-            }
-            cluster.run(20);
-            steps += u64::from(step >= 20 && cluster.account(0, ALICE).next == 0);
-        }
-        steps * 20
-    });
-    assert!(
-        unknown < 150 && certifier > 250,
-        "{unknown} and {certifier} ms"
-    );
-}
-
 /// Validator 0 gets Alice's payment just before the read, and the others just after. It is a collector in few periods.
 #[test]
 fn a_read_needs_no_second_try_because_collectors_saw_the_payment_just_after_it() {

@@ -81,9 +81,9 @@ impl Finisher {
         let now = replica.now().steady;
         let budget = budget(replica, TRANSFERS_PER_PERIOD);
         let timeout = self.pacing.lock_timeout() + replica.queue_delay();
-        let pacing = &self.pacing;
-        let of_source = |replica: &Replica, source| match source {
-            Source::Stranger(address) => pacing.strangers_timeout(replica, address),
+        let strangers = self.pacing.strangers_timeout(replica) + replica.queue_delay();
+        let of_source = |source| match source {
+            Source::Stranger(_) => strangers,
             _ => timeout,
         };
         replica.age_locks(of_source, budget);

@@ -71,14 +71,12 @@ impl Pacing {
         self.settling_time.max(MIN_LOCK_TIMEOUT)
     }
 
-    /// The same for a stranger's, which nobody answers for, with our own queue. It is shorter while prompt certificates show
-    /// that there is no backlog, and is then nothing for an `address` that sends none itself.
-    pub fn strangers_timeout(&self, replica: &Replica, address: u64) -> Duration {
+    /// The same for a stranger's, which nobody answers for. It is shorter while prompt certificates show that there is no backlog.
+    pub fn strangers_timeout(&self, replica: &Replica) -> Duration {
         let backlog_age = (replica.certificate_delay()).since_prompt(replica.now().steady);
         match backlog_age < PROMPT_CERTIFICATE {
-            true if !replica.may_certify(address) => Duration::ZERO,
-            true => (self.settling_time - PERIOD).max(PROMPT_CERTIFICATE) + replica.queue_delay(),
-            false => self.lock_timeout() + replica.queue_delay(),
+            true => (self.settling_time - PERIOD).max(PROMPT_CERTIFICATE),
+            false => self.lock_timeout(),
         }
     }
 

@@ -4,8 +4,6 @@
 //! that. So a network address that has let a lock grow overdue, and has many open, gets no vote until most have settled.
 //! It may have few while gateways' messages wait, and otherwise all such addresses share as many as are finished in two seconds.
 //!
-//! An address that has sent no certificate lately is not waited for, unless it has as many locks as a gateway that has just begun.
-//!
 //! Frozen accounts are counted apart, and once each, since only their first lock is tried. Otherwise one sender could block
 //! all who share its address, or its gateway's, by equivocating once.
 
@@ -13,7 +11,7 @@ use super::Replica;
 use crate::{
     Source,
     tuning::{
-        finish::{MAX_LOCK_TIMEOUT, MIN_LOCK_TIMEOUT},
+        finish::MIN_LOCK_TIMEOUT,
         leftovers::{
             BUSY_FOR, COUNT_FOR, COUNT_INTERVAL, FROZEN_COUNT_FOR, MOST_IN_CALM, MOST_WHILE_BUSY,
             SWEEP_INTERVAL,
@@ -40,8 +38,6 @@ struct Left {
     has_too_many: bool,
     /// When to count them again.
     count_at: Instant,
-    /// Until when its last certificate shows that it finishes what it begins.
-    certifies_until: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -136,21 +132,6 @@ impl Replica {
         }
     }
 
-    pub(super) fn note_certificate(&mut self, from: Source) {
-        if let Source::Stranger(address) = from
-            && let Some(left) = self.leftovers.by_address.get_mut(&address)
-        {
-            left.certifies_until = self.now.steady + MAX_LOCK_TIMEOUT;
-        }
-    }
-
-    /// Whether there is any sign that this `address` will send certificates for its locks.
-    pub fn may_certify(&self, address: u64) -> bool {
-        (self.leftovers.by_address.get(&address)).is_none_or(|left| {
-            self.now.steady < left.certifies_until || left.runs.len() > MOST_WHILE_BUSY
-        })
-    }
-
     /// Notes whether we are busy, and forgets the addresses that have left nothing.
     pub(super) fn sweep_leftovers(&mut self) {
         let now = self.now.steady;
@@ -163,9 +144,9 @@ impl Replica {
         self.leftovers.sweep_at = now + SWEEP_INTERVAL;
 
         let mut by_address = std::mem::take(&mut self.leftovers.by_address);
-        by_address.retain(|_, left| {
-            while (left.runs.pop_front_if(|run| !self.is_left_over(run))).is_some() {}
-            !left.runs.is_empty() || now < left.certifies_until
+        by_address.retain(|_, Left { runs, .. }| {
+            while runs.pop_front_if(|run| !self.is_left_over(run)).is_some() {}
+            !runs.is_empty()
         });
         let oldest = by_address.values().filter_map(|left| left.runs.front());
         let late = oldest.filter(|run| now > run.locked_at + MIN_LOCK_TIMEOUT);

@@ -467,9 +467,9 @@ impl Replica {
     }
 
     /// Of each caller's locks that are older than its `timeout`, makes at `most` so many overdue, the oldest first.
-    pub fn age_locks(&mut self, timeout: impl Fn(&Self, Source) -> Duration, most: usize) {
+    pub fn age_locks(&mut self, timeout: impl Fn(Source) -> Duration, most: usize) {
         for source in self.batches.sources() {
-            let time = self.now.steady - timeout(self, source);
+            let time = self.now.steady - timeout(source);
             let aged = std::iter::from_fn(|| self.batches.take_recent_run(source, time));
             let open: Vec<_> = aged
                 .filter(|&slot| self.safety.locks().has(slot))

@@ -31,7 +31,6 @@ impl Replica {
                 self.overdue.on_quorum(&seen.batch);
             }
         }
-        self.note_certificate(from);
         let Some(seen) = self.batches.get(&certificate.header) else {
             return;
         };
