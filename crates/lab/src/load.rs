@@ -55,6 +55,9 @@ pub struct Options {
     /// The SDK wallets of each shard take turns with this many lasting clients [default: each has a new one].
     #[arg(long, value_name = "N")]
     sdk_clients: Option<usize>,
+    /// SDK wallets take their gateways in one order, however far those are, as devices that share a key should.
+    #[arg(long)]
+    sdk_one_order: bool,
     /// So many of the load's payments a second go to merchants who follow them with the SDK, from six seconds in.
     #[arg(long, value_name = "R", default_value_t = 0)]
     followed: u64,
@@ -154,6 +157,7 @@ impl Load {
             followers: sdk::Followers::divert(&mut rows, funded, self.shard, followers, followed)?,
             payers: std::mem::take(&mut rows.sdk_payers),
             funders: std::mem::take(&mut rows.sdk_funders),
+            is_one_order: self.options.sdk_one_order,
             clients: self.options.sdk_clients.unwrap_or(0),
             near: self.near.clone(),
             span,

@@ -195,7 +195,7 @@ pub(super) fn on_scan(
 
     let in_memory = replica.undo().entries_from(from);
     let listed = replica.feed().indexes_from(from).map(|indexes| {
-        let with_entry = |index| (index, in_memory.get(&index).map(|&entry| entry.clone()));
+        let with_entry = |index| (index, in_memory.get(&index).cloned());
         indexes.take(MAX_PAGE + 1).map(with_entry).collect()
     });
 

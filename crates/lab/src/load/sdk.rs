@@ -21,7 +21,7 @@ use lantern_checker::{Act, Event};
 use lantern_client::{Client, Error};
 use lantern_protocol::{Address, Network, Transfer, encode};
 use merchants::Merchants;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio_util::task::TaskTracker;
 
 /// One shard's SDK wallets.
@@ -34,6 +34,8 @@ pub struct Plan {
     pub followers: Followers,
     /// How many lasting clients they take turns with. With none, each has a new one.
     pub clients: usize,
+    /// Whether they count every gateway as near.
+    pub is_one_order: bool,
     /// The gateways that they list first.
     pub near: Vec<usize>,
     /// The time over which their payments are spread.
@@ -44,12 +46,17 @@ pub struct Plan {
 struct Clients {
     run: Arc<Run>,
     urls: Vec<String>,
+    is_one_order: bool,
     lasting: Vec<Client>,
 }
 
 impl Clients {
     fn connect(&self) -> Result<Client, Error> {
-        Client::new(self.run.network.clone(), &self.urls)
+        let client = Client::new(self.run.network.clone(), &self.urls)?;
+        Ok(match self.is_one_order {
+            true => client.with_detour(Duration::MAX),
+            false => client,
+        })
     }
 
     fn of(&self, nth: usize) -> Client {
@@ -67,6 +74,7 @@ pub fn start(run: &Arc<Run>, plan: Plan) -> Result<()> {
     let mut clients = Clients {
         run: run.clone(),
         urls: listed.map(|index| run.gateways[index].clone()).collect(),
+        is_one_order: plan.is_one_order,
         lasting: Vec::new(),
     };
     let count = plan.payers.len();

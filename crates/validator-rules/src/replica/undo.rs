@@ -14,7 +14,7 @@ use lantern_protocol::{Entry, EntryId, Transfer, wire::MAX_PAGE};
 use lantern_safety::{IndexedEntry, Instant, LogIndex};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 /// Transfers that settled together, from one entry.
@@ -46,6 +46,8 @@ pub(crate) struct UndoLog {
     /// The entries that settled nothing, kept in case a cut names one.
     idle: VecDeque<(Instant, IndexedEntry)>,
     pinned_by_idle: Pins,
+    /// The entries of both kinds, each once, in order of their records.
+    by_record: VecDeque<(LogIndex, Weak<Entry>)>,
     /// While a state is being computed: all that settled since its last slice was taken.
     pub(super) new_steps: Option<Vec<Step>>,
 }
@@ -58,12 +60,16 @@ impl UndoLog {
             pinned_by_steps: Pins::default(),
             idle: VecDeque::new(),
             pinned_by_idle: Pins::default(),
+            by_record: VecDeque::new(),
             new_steps: None,
         }
     }
 
     /// Takes note of an entry, and of the `leaves` that settled at once.
     pub(super) fn push(&mut self, at: Instant, indexed: &IndexedEntry, leaves: &[u16]) {
+        if (self.by_record.back()).is_none_or(|(last, _)| *last < indexed.index) {
+            (self.by_record).push_back((indexed.index, Arc::downgrade(&indexed.entry)));
+        }
         if leaves.is_empty() {
             self.pinned_by_idle
                 .add(&indexed.entry, size_of::<IndexedEntry>());
@@ -102,6 +108,8 @@ impl UndoLog {
             self.pinned_by_idle
                 .remove(&indexed.entry, size_of::<IndexedEntry>());
         }
+        let kept = self.steps.len() + self.idle.len();
+        (self.by_record).drain(..self.by_record.len().saturating_sub(kept));
     }
 
     pub fn steps(&self) -> impl DoubleEndedIterator<Item = &Step> {
@@ -121,18 +129,12 @@ impl UndoLog {
         (ids, None)
     }
 
-    /// Entries from the record at `index` on, by their records. It spares reading them from the disk, and need not
-    /// hold them all: it looks only at the latest few steps.
-    pub fn entries_from(&self, index: LogIndex) -> BTreeMap<LogIndex, &Arc<Entry>> {
-        let latest = self
-            .steps()
-            .rev()
-            .take(2 * MAX_PAGE)
-            .map(|step| &step.entry);
-        latest
-            .filter(|indexed| indexed.index >= index)
-            .map(|indexed| (indexed.index, &indexed.entry))
-            .collect()
+    /// A page of entries from the record at `index` on, by their records. It spares reading them from the disk, and need
+    /// not hold them all.
+    pub fn entries_from(&self, index: LogIndex) -> BTreeMap<LogIndex, Arc<Entry>> {
+        let first = self.by_record.partition_point(|(at, _)| *at < index);
+        let page = self.by_record.range(first..).take(MAX_PAGE);
+        (page.filter_map(|(at, entry)| Some((*at, entry.upgrade()?)))).collect()
     }
 
     /// Every entry that came lately, whether it settled anything or not.
@@ -258,5 +260,43 @@ mod tests {
             pinned * MAX_BATCH * Transfer::SIZE <= MAX_UNDO_BYTES,
             "{pinned} batches are pinned"
         );
+    }
+
+    /// Z4500. Only the latest 2,048 steps were at hand, so a poll that was a little late read all of its entries from the disk.
+    #[test]
+    fn a_page_is_at_hand_however_many_entries_have_come_since() {
+        use lantern_protocol::{Address, Batch, Certificate};
+        let transfer = Transfer {
+            sender: Address([1; 32]),
+            sequence: 0,
+            recipient: Address([2; 32]),
+            amount: 1,
+            reference: Default::default(),
+        };
+        let batch = Batch::new(1, vec![transfer], Default::default()).unwrap();
+        let (header, votes) = (batch.header(), Vec::new());
+        let entry = Arc::new(Entry::Batch(batch.into(), Certificate { header, votes }));
+        let indexed = |index| IndexedEntry {
+            index: LogIndex(index),
+            id: EntryId::default(),
+            entry: entry.clone(),
+        };
+
+        let mut undo = UndoLog::new(Scale::new(0, 0));
+        // Every fourth is parked for a while.
+        for index in 20..8 * MAX_PAGE as u64 {
+            let leaves: &[u16] = if index % 4 == 0 { &[] } else { &[0] };
+            undo.push(Instant::ZERO, &indexed(index), leaves);
+            if index % 4 == 0 {
+                undo.push(Instant::ZERO, &indexed(index - 20), &[0]);
+            }
+        }
+        for first in (20..7 * MAX_PAGE as u64).step_by(97) {
+            let at_hand = undo.entries_from(LogIndex(first));
+            let page = (first..).take(MAX_PAGE).map(LogIndex);
+            assert!(at_hand.into_keys().eq(page), "from {first}");
+        }
+        undo.forget_before(Instant(1));
+        assert!(undo.entries_from(LogIndex(0)).is_empty());
     }
 }
