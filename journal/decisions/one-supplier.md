@@ -1,6 +1,6 @@
 # One validator supplies a feed's receipts
 
-> 2027-01-10, `806db036`. **Holds.** Its gain is counted in a deterministic test, and has [not been timed](#on-real-processes) on real processes.
+> 2027-01-10, `806db036`. **Holds,** with [later changes](a-prompt-feed.md). Its gain is counted in a deterministic test, and has [not been timed](#on-real-processes) on real processes.
 
 ## The problem
 

@@ -36,3 +36,28 @@ So the read also stays in a folder that did not itself sign each of the last 16 
 The first glance gave the slot after the last that was settled *or locked*, so that payments in quick succession needed no read. An older test then hung: a gateway had given the last certificate to the wallet alone, in a contested slot, and only a read leads the wallet to deliver it. The last slot must now have settled.
 
 The lab's tap had a reference and no key, which is the one kind that must keep its read. It now pays a link for one order, as at a till. Both builds below have that change.
+
+## What it gained
+
+`lantern-lab bench --wan --validators 16 --faulty 5:dark --gateways 8 --wallets 200000 --rate 1000 --crash-rate 0.01 --sdk-wallets 60 --seconds 20`, on 12 cores with IFMA, of a busy machine. Each row is one run, with about 270 taps, so its p99 is the third slowest. Times are the median and p99, in ms.
+
+| | A signed transfer, to its payer | To its merchant | A tap |
+|---|---|---|---|
+| `61dad17d` | 244, 348 | 328, 467 | 631, 844 |
+| With the glance, and [a prompter feed](a-prompt-feed.md) | 242, 352 | 258, 438 | 303, 389 |
+| The same, on a later build | 240, 303 | 262, 373 | 295, 389 |
+| That, with `--sdk-one-order` | 598, 1,131 | 614, 1,180 | 672, 1,442 |
+
+The two changes were not timed apart. But a tap less a signed transfer is the wallet's own part, whose median fell from 303 ms to 45 and 33. At `--rate 3000` those cores were full, and a tap's p99 was 582 to 696 in three runs, where a signed transfer's was 393 to 475. It has not been run among 100.
+
+A TypeScript wallet that is alone now reopens to its balance with one read. It had made two, with a look at every gateway between them. That is counted in a test, and no browser was timed.
+
+## One order of gateways
+
+The last row is the price of mending [Z3307](../bugs/Z3103-finds-that-wait.md) for everyone: three payments in four cross the world to connect, to glance and to send. So near gateways stay the default.
+
+## What is left
+
+- `lantern pay` still reads, since it warns of a frozen recipient. So does Python's `pay_link` for a shop's link, and any payment below the reserve reads its recipient.
+- A glance is a request to five of 100 validators' rules. If every payment made one, that would be 7,500 a second at each, at the full load. That was not tried.
+- Near liars can deny a glance, and the payment then reads as before.
