@@ -38,7 +38,7 @@ A validator that holds a poll until it has news was not built. It needs a new me
 ## Finishing sooner, which lost
 
 Among 16 with five dark, abandoned transfers take 1,032 to 1,049 ms at p99, against an aim of 1,000. A third of that is the wait for a stranger's own certificate.
-The commit "Try finishing at once what an address with no certificates leaves" dropped that wait for an address that had sent none for 5 s. In [the tap's runs](paying-with-no-read.md#what-it-gained), the median fell from 860 and 868 to 516 and 520, and p99 to 762 and 803.
+`14ed3e1b` dropped that wait for an address that had sent none for 5 s. In [the tap's runs](paying-with-no-read.md#what-it-gained), the median fell from 860 and 868 to 516 and 520, and p99 to 762 and 803.
 
 The next commit removed it. An unlisted gateway's first transfers were then batched twice, which `a_byzantine_holder_cannot_have_transfers_that_are_under_way_batched_again` forbids. Three other traps failed too, and were not traced.
 To skip the wait only for an address that has abandoned before would help the lab's senders, who share one, and no real sender that crashes once.
