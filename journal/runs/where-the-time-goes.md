@@ -57,3 +57,37 @@ The gateway's queue follows from that. When the last voter is late, batches are 
 At 500,000, payments also waited 471 ms for the check of their signatures while that thread was a quarter busy, and the engine's busiest function was a lookup in `Holdings`.
 
 Under attack, gateways spent 61% of a core on checking long replies, the hostile senders' transfers took 50 s more to clear, and the network had not come to rest 200 s after the load. We stopped waiting, so no state was taken.
+
+## With our own verifier: `9e631e92`
+
+This commit adds [the verifier](../decisions/own-verifier.md), a heap that is touched ahead, new pacing, compact reads and paying with no read. It ran with the shipped defaults, but for a larger disk budget at a million a second.
+It was another cluster of the same shape, so **its slow machines were other ones, and the two tables are no controlled pair.** Both clusters had Zen 4 among them, where 0.2.0 was measured on Zen 5.
+The loads' records of the two overloaded runs were again too large to fetch, so those were not judged, and their times are the gateways'.
+
+| Times in ms | 33 dark, 150,000 | 33 dark, 500,000 offered | A million offered | 33 attacking, hostile senders | 33 new keys |
+|---|---|---|---|---|---|
+| Seed; seconds | 7202; 70 | 7201; 50 | 7203; 25 | 7204; 40 | 7205; 60 |
+| **How long:** confirmed, p50; p99 | 299; **655** | 1,311; 16,777 | 1,573; 29,360 | 1,475; **23,855** | 356; 9,175 |
+| That p99, over the limit | 2.9 | | | 107 | 41 |
+| At the shard in Asia, p99 | 574 | Never | Never | 21,496 | 6,750 |
+| Tap; spendable; read; abandoned, p99 | 778; 819; 1,409; 1,245 | | | 25,166; 24,117; 27,263; 12,976 | 7,799; 9,044; 3,441; 4,588 |
+| Settled a second | All | **330,000** | 380,000 at best | 130,000 | All |
+| The checker | No violation | | | **P5 broke 2,179 times.** No ledger compared | No violation |
+| **Phases:** half / 90% / the last | | | | | |
+| The least | 92 / 185 / 186 | 94 / 186 / 187 | 95 / 186 / 189 | 98 / 189 / 194 | 87 / 172 / 190 |
+| Arrived | 62 / 101 / 123 | 93 / 141 / 191 | 116 / 172 / 269 | 138 / 225 / 351 | 83 / 130 / 198 |
+| Verified | 67 / 105 / 132 | 108 / 165 / 346 | 130 / 197 / 408 | 153 / 249 / 435 | 93 / 142 / 222 |
+| Locked | 68 / 106 / 142 | 120 / 206 / 541 | 141 / 229 / 558 | 163 / 279 / 534 | 98 / 150 / 248 |
+| Synced | 70 / 109 / 152 | 124 / 213 / 575 | 145 / 236 / 596 | 167 / 287 / 556 | 101 / 155 / 257 |
+| The vote is back | 129 / 207 / **250** | 189 / 300 / 649 | 212 / 329 / 694 | 245 / 409 / 760 | 162 / 246 / 331 |
+| The same, for the slowest 1% | 170 / 259 / **530** | 189 / 298 / 610 | 177 / 282 / 560 | 247 / 401 / 640 | 319 / 472 / 1,329 |
+| The gateway's queue: mean; slowest 1% | 32; 131 | 2,314; 17,876 | 5,727; 29,681 | 2,796; 24,498 | 97; 1,215 |
+| **Up to the 90%:** distance; sending; computing; disk; waiting for a thread | 88; 14; 4; 2; 1 | 92; 49; 11; 4; 17 | 92; 74; 10; 4; 15 | 95; 108; 14; 4; 11 | 81; 47; 10; 3; 5 |
+| The median validator's verifying threads, and its rules, % of a core | 94; 34 | 162; 56 | 170; 58 | 133; 47 | 100; 42 |
+| **Why the last were last** | One machine lost 30% to steal, and was last for 64% of the slowest hundredth | **The rules' thread** of four slower machines was full, with a third of each machine idle | The same, and steal | **The gateways' link threads** ran for 101% and waited for 137%. That lengthened the round trip, and so shut the window | A gateway lost 50% to steal, and its wallets stayed. One validator's link stalled beside a successor |
+
+- **The verifier halved its threads' work,** from 13 to 6.3 µs a transfer at 150,000, and the tail behind the 90% fell from 97 to 43 ms. In the last 17 s, when little was stolen, each second's p99 was 406 to 488.
+- **The bottleneck moved to the rules' thread,** at 1.7 µs a transfer. Its profile is flat and mostly cache misses: prefetching accounts 11%, locks 21%, and reads 12%, at only 300 reads a second. We had expected the verifier alone to carry 500,000, because the trial on one Zen 5 did.
+- **The attack got worse,** from 6 s to 21 in Asia. Validators had room, and gateways did not.
+- **All 33 new keys voted,** 17 to 32 s after the roster opened, which took 2 s. The worst ten seconds had a p99 of 21 s, against an aim of 1. Each successor shared a machine with an honest validator.
+- The lab's own load adds 27 ms to the mean and 87 to the slowest hundredth. Its threads waited for a core as long as they ran.
