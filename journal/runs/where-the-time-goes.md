@@ -1,6 +1,6 @@
 # Where the time goes
 
-> 2027-01-10. **A record.**
+> 2027-01-10, `c296ccb9`. **A record.**
 
 ## The question
 
@@ -61,7 +61,7 @@ Under attack, gateways spent 61% of a core on checking long replies, the hostile
 ## With our own verifier: `9e631e92`
 
 This commit adds [the verifier](../decisions/own-verifier.md), a heap that is touched ahead, new pacing, compact reads and paying with no read. It ran with the shipped defaults, but for a larger disk budget at a million a second.
-It was another cluster of the same shape, so **its slow machines were other ones, and the two tables are no controlled pair.** Both clusters had Zen 4 among them, where 0.2.0 was measured on Zen 5.
+It was another cluster of the same shape, so **its slow machines were other ones, and the two tables are no controlled pair.** In both, some machines lacked two of Zen 5's instruction sets, so we take those for Zen 4. 0.2.0 was measured on Zen 5 alone.
 The loads' records of the two overloaded runs were again too large to fetch, so those were not judged, and their times are the gateways'.
 
 | Times in ms | 33 dark, 150,000 | 33 dark, 500,000 offered | A million offered | 33 attacking, hostile senders | 33 new keys |
