@@ -70,3 +70,5 @@ For lost packets, see `random_losses_cost_no_round_trip_and_a_third_more_bytes` 
 **What a user can do.** Keep the load under 60% of capacity.
 
 Since siblings [pass only copies](../decisions/overload.md#real-processes), one run each of `freeze` and `partition` drained at 123% and 99%, on a machine too slow for their other limits. The short backlog is as it was.
+
+[Four more causes](../decisions/gateways-beside-slow-machines.md#after-an-outage) have since been removed. `freeze` still loses part of its first second, and misses.

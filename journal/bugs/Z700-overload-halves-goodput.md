@@ -48,3 +48,5 @@ A load that is short of cores falls further behind, which `load_lag_ms` shows.
 **What a user can do.** Keep the load under [what the machines carry](../../docs/performance.md#the-peak).
 
 Gateways now [turn away the excess](../decisions/overload.md#real-processes). On one core, at three times their capacity, that costs a third of their goodput, and nearly all the rest is timely.
+
+The fall that outlasted the load was refused wallets coming back twice a second, and [is mended](../decisions/gateways-beside-slow-machines.md#gateways-that-are-short-of-cores). `those_that_an_overload_leaves_outside_a_full_queue_come_back_seldom` covers it.
