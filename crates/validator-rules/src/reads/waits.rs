@@ -19,8 +19,9 @@ use crate::{
         replica::PROMPT_CERTIFICATE,
     },
 };
-use lantern_protocol::{Address, Batch, Lane, Slot};
+use lantern_protocol::{Address, Batch, Lane, Slot, Transfer};
 use lantern_safety::{Duration, Hasher, Instant, Locks, Map};
+use prefetch_index::prefetch_index;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A pass's number. The first is one.
@@ -179,8 +180,15 @@ impl Waits {
         // Behind one lock that is stuck, any number may have settled.
         if wait.locks.len() > 2 * wait.swept {
             let locks = replica.safety().locks();
-            (wait.locks)
-                .retain(|one| locks.has(one.slot) || wait.listed.remove(&one.slot).is_none());
+            let mut are_open = Vec::with_capacity(wait.locks.len());
+            for group in wait.locks.make_contiguous().chunks(Locks::GROUP) {
+                locks.prefetch(group.iter().map(|one| one.slot.lane()));
+                are_open.extend(group.iter().map(|one| locks.has(one.slot)));
+            }
+            let mut are_open = are_open.into_iter();
+            (wait.locks).retain(|one| {
+                are_open.next() == Some(true) || wait.listed.remove(&one.slot).is_none()
+            });
             wait.swept = wait.locks.len() + found.slots.len();
         }
 
@@ -329,7 +337,12 @@ impl Found {
     ) -> usize {
         let (older, mut steps) = (self.slots.len(), 0);
         let recent = replica.recent_locks(&account, since);
-        for (transfer, source) in recent.inspect(|_| steps += 1).flatten() {
+        let recent = Vec::from_iter(recent.inspect(|_| steps += 1).flatten());
+        for &(transfer, source) in recent
+            .chunks(Locks::GROUP)
+            .inspect(|group| prefetch(group))
+            .flatten()
+        {
             let is_credit = transfer.recipient == account;
             if matches!(source, Source::Stranger(_)) && (is_credit || transfer.sender == account) {
                 unattended.push((source, transfer.slot()));
@@ -343,6 +356,14 @@ impl Found {
         }
         self.slots[older..].reverse();
         steps
+    }
+}
+
+/// Starts to load some transfers, which each lie in a different part of a batch.
+fn prefetch(group: &[(&Transfer, Source)]) {
+    for (transfer, _) in group {
+        prefetch_index(&transfer.sender.0, 0);
+        prefetch_index(&transfer.recipient.0, 31);
     }
 }
 

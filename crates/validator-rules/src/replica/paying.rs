@@ -3,9 +3,11 @@
 //! Every transfer is entered here and few are looked up, so this is a chained hash table in a ring, as in a compressor. Each entry
 //! names the one before it in its bucket, and none is ever unlinked: a chain just ends where the ring does.
 
+use super::prefetch::GROUP;
 use crate::Source;
 use lantern_protocol::{Address, Batch, Header};
 use lantern_safety::Hasher;
+use prefetch_index::prefetch_index;
 use std::{collections::VecDeque, ops::Range};
 
 /// An entry's number. They rise from one.
@@ -64,12 +66,19 @@ impl Paying {
             header,
             source,
         });
+        let mut new = Vec::with_capacity(batch.transfers().len());
         for leaf in runs.iter().cloned().flatten() {
             let transfer = &batch.transfers()[leaf];
-            self.push(self.hash(&transfer.recipient), leaf as u16);
+            new.push((self.hash(&transfer.recipient), leaf as u16));
             if matches!(source, Source::Stranger(_)) && transfer.sender != transfer.recipient {
-                self.push(self.hash(&transfer.sender), leaf as u16);
+                new.push((self.hash(&transfer.sender), leaf as u16));
             }
+        }
+        for group in new.chunks(2 * GROUP) {
+            for &(hash, _) in group {
+                prefetch_index(&self.heads, hash as usize & (self.heads.len() - 1));
+            }
+            group.iter().for_each(|&(hash, leaf)| self.push(hash, leaf));
         }
         if self.entries.len() > 4 * self.heads.len() {
             self.rebuild();
