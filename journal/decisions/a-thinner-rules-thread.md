@@ -1,6 +1,6 @@
 # A thinner rules' thread
 
-> 2027-01-10. **Partly holds.** The long stalls are gone. The aim of 0.3 µs a transfer was missed: it takes about 0.55 at a million a second.
+> 2027-01-10. **Partly holds.** The aim of 0.3 µs a transfer was missed. At a million a second it took 0.58, and 0.8 on a busier day with the new reads. Reads of busy shops still stall it.
 
 This follows [a lock in one line](a-lock-in-one-line.md). [The machine's own stalls](fresh-memory.md) are apart. Figures are from a shared Zen 5 at a load average of 60 to 130, with 40 million accounts.
 
@@ -16,8 +16,8 @@ We timed each input in `solo`, and listed those over 3 ms.
 | Stall | Cause | Cure |
 |---|---|---|
 | 38 and 34 ms at each checkpoint, at 400,000 and 500,000 a second, on every validator at once | It logged every open lock again, though nearly all had records that were kept | A pinned batch knows its record. Only older ones, and copied locks, are logged again (`7ba36405`) |
-| 5 to 8 ms, ten times a second | A read's pass over all recent locks | An index by recipient, which came with the new reads |
-| 100 to 850 ms, while certificates were seconds late | Each account that was read could make 2,048 locks overdue in a period, though 2,048 in all can be finished. That was a fifth of the thread, and passes then went over those too | The accounts share one period's budget |
+| 5 to 8 ms, ten times a second | A read's pass over all recent locks | An index by recipient came with the new reads. It does not help with a busy shop: see below |
+| 100 to 850 ms, while certificates were seconds late | Each account that was read could make 2,048 locks overdue in a period, though 2,048 in all can be finished. That was a fifth of the thread, and passes then went over those too | The accounts share one period's budget. In like runs handing over fell from 22% of the thread to 8%, and with the new index the longest tick from 249 ms to 119 |
 | 5 to 10 ms, as the load rises or falls | The table of locks doubles or halves | None |
 
 ## Each batch
@@ -66,7 +66,12 @@ Leaving each part out of that loop gave its cost, before the new permits:
 That is about 290 ns with no message, read or wake-up. Signing is 16 µs a batch. It cannot be done ahead, since a vote names what it refuses. Votes cannot pass certificates either: a busy sender's next run begins where its last certificate ended.
 
 On four cores `solo` settled 961,000 of a million a second over 12 s, at 3.66 µs in all and 0.58 for the rules, with an own p99 of 574 ms. So the aims of 2.5 µs and 50 ms were missed. Verifying was 2.5 of it.
-A minute at that rate could not be measured: the lab needs 6.5 µs a transfer to sign, and fell behind on five cores. Two million was not tried.
+On eight, with the new reads, it **settled 996,000 a second for a minute, across two checkpoints,** at 4.57 µs and 0.85, with an own p99 of 190 ms and 11 GiB. Its store was in memory, and the lab had 16 cores.
+With five the lab fell behind, and that run collapsed. Two million was not tried: this thread would not carry it.
+
+In that minute the only steps over 38 ms were ticks, of up to 63, and ticks were 15% of the thread. The lab's 32 shops get 30% of payments and are read all the time, so each of those locks is listed, swept and waited for.
+Prefetching took the index from 60 ns a transfer to 15, and the sweep from 23 to 9. But ticks stayed at 15%, and the thread went only from 0.82 and 0.82 µs to 0.83 and 0.79.
+**That is the next stall to remove.** A read of a busy account should wait for whole batches, and not list their locks.
 
 A validator held 4.4 GiB at rest with 40 million accounts, beside the 1 that it keeps ready. That is 118 bytes an account, of which 64 are the row and 34 the directory. So 400 million would take about 45 GiB. We did not run that.
 
