@@ -362,8 +362,8 @@ impl Found {
 /// Starts to load some transfers, which each lie in a different part of a batch.
 fn prefetch(group: &[(&Transfer, Source)]) {
     for (transfer, _) in group {
-        prefetch_index(&transfer.sender.0, 0);
-        prefetch_index(&transfer.recipient.0, 31);
+        prefetch_index(transfer.sender.0.as_slice(), 0);
+        prefetch_index(transfer.recipient.0.as_slice(), 31);
     }
 }
 
