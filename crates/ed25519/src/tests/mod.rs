@@ -115,6 +115,25 @@ fn only_knowing_the_weights_lets_forgeries_cancel() {
     assert_eq!([0, 1].map(passes), [true, false]);
 }
 
+/// Two claims with one weight could be forged together. The key has order 8, so this also needs the whole cofactor.
+#[test]
+fn errors_do_not_cancel_however_far_apart_they_are() {
+    let key = "05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826";
+    let with_s = |s: U256| Sample {
+        key: U256::from_be_hex(key).to_le_bytes().into(),
+        message: Vec::new(),
+        signature: U256::ZERO.concat(&s).to_le_bytes().into(),
+    };
+    let minus_one = U256::from_be_hex(crate::scalar::ORDER) - U256::ONE;
+    let random = &mut StdRng::seed_from_u64(0);
+    for apart in 1..=4 * LANES {
+        let mut samples = vec![with_s(U256::ZERO); apart + 1];
+        assert!(OnRanges.check(&claims(&samples), None, random));
+        (samples[0], samples[apart]) = (with_s(U256::ONE), with_s(minus_one));
+        assert!(!OnRanges.check(&claims(&samples), None, random));
+    }
+}
+
 /// The equation would hide a missing check here, since a point off the curve nearly always fails it too.
 #[test]
 fn a_y_decodes_exactly_when_a_library_decodes_it() {

@@ -163,3 +163,62 @@ fn a_certificate_is_never_replayed_on_another_batch() {
     assert_eq!(replayed.unwrap_err(), MissingBatch);
     assert_eq!(replay.ledger().transfers(), 0);
 }
+
+/// Random votes, rivals, settlements, checkpoints and crashes, with batches that are logged whole or in part.
+#[test]
+fn no_run_of_votes_prunes_and_crashes_changes_a_lock() {
+    let locks = |node: &Node| {
+        let locked = [ALICE, BOB].map(|it| node.safety.locks().of(&it.lane(0)));
+        let all = locked.into_iter().flatten().flat_map(|it| it.iter());
+        Vec::from_iter(all.map(|lock| lock.into_owned()))
+    };
+    for seed in 0..50_u64 {
+        let mut draws = 0_u64;
+        let mut random = |below: u64| {
+            draws += 1;
+            u64::from(Digest::of(&[&encode(&(seed, draws))]).0[0]) % below
+        };
+        let mut node = Node::voting();
+        let (mut base, mut cut) = ((opening_accounts(), LogIndex(0)), None);
+        for _ in 0..40 {
+            let mut runs = Vec::new();
+            for (sender, recipient) in [(ALICE, BOB), (BOB, ALICE)] {
+                let next = node.safety.ledger().next(&sender.lane(0));
+                let first = (next + random(4)).saturating_sub(2);
+                let run = first..first + random(6);
+                runs.push(Vec::from_iter(
+                    run.map(|it| pay(sender, it, recipient, 1 + random(9) / 8)),
+                ));
+            }
+            match random(8) {
+                0..=3 if !runs.concat().is_empty() => {
+                    let signed = batch(WallTime(node.now.wall.0 - random(3)), &runs.concat());
+                    _ = node.safety.vote(node.now, &signed, &mut node.hints);
+                }
+                4 => {
+                    let (sender, recipient) = [(ALICE, BOB), (BOB, ALICE)][random(2) as usize];
+                    let next = node.safety.ledger().next(&sender.lane(0));
+                    let run = (next..=next + random(4)).map(|it| pay(sender, it, recipient, 1));
+                    node.settle(&Vec::from_iter(run));
+                }
+                5 => match cut.take() {
+                    None => {
+                        cut = Some((accounts(&node), node.safety.wal().end()));
+                        node.safety.relog_state(node.safety.wal().end(), Vec::new());
+                    }
+                    Some(cut) => {
+                        node.safety.relog_locks(cut.1);
+                        base = cut;
+                    }
+                },
+                _ => {}
+            }
+            node.sync();
+            let replayed = Node::start_on(&base.0, base.1, node.disk.clone());
+            assert_eq!(locks(&replayed), locks(&node), "seed {seed}");
+            if random(8) == 0 {
+                node = replayed.joined();
+            }
+        }
+    }
+}
