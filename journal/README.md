@@ -302,6 +302,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [Seeds with anchors](runs/seeds-with-anchors.md) | Every range of a sweep with anchors, reboots and lanes together, and the seeds that failed. |
 | [Reading the lineups' code](runs/reading-the-lineups-code.md) | A second reader's four finds in version 2, and a verdict on each departure from the design. |
 | [Attacking lineups](runs/attacking-lineups.md) | A third reader's eight finds in version 2, and what held on real processes with anchors. |
+| [Reviewing the speed work](runs/reviewing-the-speed-work.md) | A second reader's verdict on the signature kernel, the rules' changes and compact reads. |
 | [Besieging checkpoints](runs/besieging-checkpoints.md) | A tester's five finds in small proofs and parcels, and what held of private snapshots and beside 0.2.0. |
 | [Attacking lineups](runs/attacking-lineups.md) | A third reader's nine finds in version 2, and what held on real processes with anchors. |
 

@@ -40,6 +40,7 @@ A third run at 800,000, with the two small changes and a load average near 190, 
 | Agreement | The fuzz target `signatures`, against `ed25519-zebra` and Commonware's: 505,000 scripts under libFuzzer, with no difference. Only the script had coverage counters. **It needs IFMA to reach the kernel** |
 | A self-test, and a fall back | Six known answers in each of four layouts, at each start |
 | A library confirms a refusal | The kernel halves its way to one signature, and the library checks that. To check the whole group would let one forgery cost ten times a group |
+| A review by one who wrote none of it | [Passed](../runs/reviewing-the-speed-work.md) |
 
 We planted 15 faults, and the tests caught 11. Three of the rest got new tests: weights of 8 and of 32 bits, and no check that a point is on the curve. The last is harmless: after the cofactor, x = 0 implies y = 1.
 Nothing at run time notices a wrong acceptance.

@@ -9,7 +9,8 @@ use super::{
 };
 use lantern_gateway_rules::{Call, Response};
 use lantern_protocol::{
-    Batch, Invalid, Life, Nonce, Position, Query, Read, ReadBarrier, Signed, Step, encode,
+    Batch, CompactProof, Counters, Invalid, Life, Nonce, Position, Query, Read, ReadBarrier,
+    Signed, Step, encode,
     wire::{Claims, RelayPayload, RelayedMessage, Reply, Request, RequestError, RequestFrame},
 };
 use lantern_sim::ScriptedGateway;
@@ -151,6 +152,27 @@ fn a_retired_key_and_a_liar_get_no_vote_or_read_in_the_closed_committee() {
         let refusal = Reply::Rejected(RequestError::Fenced);
         assert_eq!(cluster.ask(honest, read.clone()), Some(refusal));
     }
+}
+
+/// Bug Z4600. They need no honest validator's help, as they do for a quorum.
+#[test]
+#[should_panic = "a false balance is believed"]
+fn nor_can_they_prove_a_balance_to_a_reader_that_has_not_heard_of_the_roster() {
+    let cluster = with_a_stolen_key(|_| {});
+    let (founding, query) = (&cluster.founding, query(&cluster, SHOP));
+    let (read, credited) = (Read::new(vec![query]), 1_000_000);
+    let counters = Counters {
+        credited,
+        ..Counters::default()
+    };
+    let result = read.result(read.tree(&[counters]).root());
+    let sign = |seat| Signed::new(&founding.network, seat, &founding.key(seat, 0), result);
+    let signers = [0, LIAR].map(|seat| (seat, sign(seat).signature));
+    let proof = CompactProof::new(0, (0, 1), [(counters, Vec::new(), signers)]);
+
+    let read_by = |number| proof.read(&founding.knowing(number), &query);
+    assert_eq!(read_by(1).err(), Some(Invalid::Replaced));
+    assert!(read_by(0).is_err(), "a false balance is believed");
 }
 
 /// The lineup passes every floor, and the header would have the retired key's vote count.
