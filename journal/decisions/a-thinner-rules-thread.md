@@ -1,6 +1,6 @@
 # A thinner rules' thread
 
-> 2027-01-10. **Partly holds.** The aim of 0.3 µs a transfer was missed. At a million a second it took 0.58, and 0.8 on a busier day with the new reads. Reads of busy shops still stall it.
+> 2027-01-10, `daee57ca`. **Partly holds.** The aim of 0.3 µs a transfer was missed. At a million a second it took 0.58, and 0.8 on a busier day with the new reads. Reads of busy shops still stall it.
 
 This follows [a lock in one line](a-lock-in-one-line.md). [The machine's own stalls](fresh-memory.md) are apart. Figures are from a shared Zen 5 at a load average of 60 to 130, with 40 million accounts.
 

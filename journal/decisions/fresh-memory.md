@@ -1,6 +1,6 @@
 # Memory that the host must find, and cores that others hold
 
-> 2027-01-10. **Holds in `solo`.** The cure for the host's unmapping has met no real case yet.
+> 2027-01-10, `daee57ca`. **Holds in `solo`.** The cure for the host's unmapping has met no real case yet.
 
 With a third of the committee dark, a stall on any one of 67 machines is everyone's. This entry is about the stalls that the machine causes.
 [The next](a-thinner-rules-thread.md) is about those of the rules. All figures are from Firecracker guests on Zen 5. Those from one machine had a load average of 60 to 100, so trust pairs.
@@ -50,7 +50,7 @@ On our own machine, reading 512 MiB that had rested for minutes took 8 to 14 ms 
 |---|---|
 | Verifying threads prefetch the rows | A prefetch of an unmapped page is dropped |
 | They read the rows | That races with the rules, and with the freeing of a ledger |
-| They have the kernel read a few, and all if that is slow | Built, and removed in the next commit. A row cost 1.1 µs, where we had guessed 0.15. The call's own cold start passed for faults in a sixth of batches. It took 14% of a core |
+| They have the kernel read a few, and all if that is slow | Built in `a3824da0`, and removed. A row cost 1.1 µs, where we had guessed 0.15. The call's own cold start passed for faults in a sixth of batches. It took 14% of a core |
 | **One thread probes 32 pages ten times a second, and all cores then read every page** | Built, in `node/paging.rs`. A probe takes 50 µs. By arithmetic eight cores take 0.3 s, and at rest it is done before any load comes |
 
 `lantern_validator_paged_in_total` counts those sweeps. If a machine slows in this way and it does not rise, the inference or the probe is wrong.
