@@ -2052,9 +2052,50 @@ It now swaps after 1 s there, and also demands that both still doubt, and that t
 
 ## Two set-ups that raced
 
-No second reader has checked these.
+A second model took both as no less strict. `freeze` has since ended its race, by holding the validators' links.
 
 | Test | What changed |
 |---|---|
 | `a_shops_refund_reaches_the_customer_…` | It waited for three payments. On PostgreSQL the service's own proof makes four, so it passed only if it looked between two of them: 4 times in 24. It now counts those from others |
 | `freeze`, in `hostile_gateways.rs` | It signed each run just before sending it, and twice on a busy machine validators finished the first run before the last had its rival. It now signs both first. That narrows the race, and does not end it |
+
+## A judge's reading of the changes since `a2f0face`
+
+A model that wrote none of them read the diff of every older test, mock and planted bug. The verdicts are model-labelled. It ran no test, so where it says that one would pass with its rule broken, that is from reading.
+No scenario changed, and every planted edit still applies. What is not named here only follows a new name or argument, or adds a case. The weaker ones are in [the gaps](../check/gaps.md).
+
+### The shop
+
+A payout is now `cancelled` only once its [call-off](decisions/call-offs.md) is on the ledger. The tests' `cancel` waits for that, and their new `hold` keeps the call-off from being signed.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| About 30 that cancel and then lose a record | `hold`, and three resume first | As strict. Only the service's own records have the cancellation, as before |
+| `what_one_instance_has_shown_of_a_write…`, `a_running_instance_logs_the_last_write…` | The cancellation now reaches the ledger. The author's note omits these, and the next two rows | **Weaker.** The entry that they tear is now a later one, which the ledger makes good. So they should pass even if the second instance logs nothing |
+| `old_rows_may_be_deleted…`, and the last halt of `a_table_that_goes_back…` | The same | **Weaker.** The forgotten call-off halts the treasury, whether or not the missing rows do |
+| `a_request_that_a_snapshot_forgot…` (two), `cancel_a_beaten_payout`, `a_forgotten_cancellation_holds` | The same | **Weaker** for the log, since the ledger cancels again what that forgets. As strict about what the caller sees |
+| Those that end in `assert_awaits_instances` | The same | As strict about the wait, whose state they name |
+| `a_tail_that_brings_back_everything…` | An unknown id gets `may_be_forgotten`, and not `not_found` | **Weaker,** on purpose. That half of [Z113](bugs/Z113-doubt-with-nothing-lost.md) is the price of Z118's cure, and the answer is still true |
+| `a_tail_does_not_vouch…` | Its tail is no longer aged, and its payout need not get `catching_up` | Stricter for the invoice. **Weaker** for the payout: one that is `cancelling` elsewhere is shown as waiting, during the halt |
+| `a_cancellation_outranks_a_signature…` | It waits for `cancelled`, where that had to be the first answer | As strict about what is sent. It no longer sees a wrong status in between |
+| The expected failures of Z50, Z118 and U7 | They pass, and also demand a halt and that nothing is sent. Z118's resumes before it cancels | Stricter. A copy that never resumes no longer says `cancelled` |
+| `assert_halts_for`, `kept.rs`, `refunds.rs`, `stories.rs`, `audits.rs`, `damage.rs`, `power_cuts.rs`, `the_tail_brings_back…` | They follow the new status. The last resumes once, and not twice | As strict |
+| The mock gateway | It shows a call-off in its feed, and counts one that comes again only once | As strict. A second signature for a slot still fails every test |
+
+### The rest
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `an_offline_folder_that_is_put_back…` (F26) | An expected failure, which signed online and then from another folder. It now puts a real backup back, and passes | The old one did not test its name, and the new one demands more. **Narrower:** no test shows the rival that is still signed after a reboot, or from an unused folder's backup in another place |
+| `status_names_a_withholder…` | The liar answers polls, where it was a dead process | **Weaker,** and rightly: the old one demanded that a seat which is down be named ([Z4352](bugs/Z4352-a-liar-frames-an-honest-seat.md)). No test shows a liar that hides so |
+| `a_seat_is_named_only_for…` | A seat with few counts is now named too | As strict. Over `f` must still report it |
+| The expected failures of Z4300, Z4352 and U31 | They pass unchanged | Stricter. What is left of U31 has no test |
+| Three in `roster/tests.rs` | The operator approves the bond's draft | Stricter. The first also demands no commitment without that |
+| The planted `a-retired-keys-cursor-is-believed` | It names a new test, since the old one missed it | Stricter |
+| `by_default_a_validator_checks…`, and two in `dependencies.rs` | The default is [our own kernel](decisions/own-verifier.md), and no alpha library may be linked | Another demand, by that decision. As strict about vouches |
+| `only_new_locks_cost_disk`, and two of replay | Another kind of record, and a new argument | As strict |
+| The gateways' tests of feeds | They run with `shows_own` off, which no gateway does. `polled_often` takes a tenth of the most, and not half | As strict: otherwise they would not reach the validators' feeds, and exactly four must still be polled often. Only `random.rs` and one new test there run as shipped |
+| `at_full_load_a_large_committee…` | It takes three numbers of gateways, at 1,000 payments a second, and not 12,500 | Stricter in its cases, and **weaker** in its load |
+| The SDKs' fake gateways, and `prepared.test.ts` | They answer glances, always truly unless a test says otherwise. The prepared payments carry `notPaidBefore`, so that the second still reads | As strict about outcomes. An older test's second payment may now skip the read that it used to make |
+| The simulator's readers and gateways | Three reads in four are compact, and gateways also forge proofs and proposals | Stricter, but each seed is now another run |
+| The lab's tap | It pays a link's order, and not a bare reference | No fault test, but another workload. A bare reference still takes a read, so older figures are not of the same payment |
