@@ -304,6 +304,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [Attacking lineups](runs/attacking-lineups.md) | A third reader's eight finds in version 2, and what held on real processes with anchors. |
 | [Reviewing the speed work](runs/reviewing-the-speed-work.md) | A second reader's verdict on the signature kernel, the rules' changes and compact reads. |
 | [Besieging checkpoints](runs/besieging-checkpoints.md) | A tester's five finds in small proofs and parcels, and what held of private snapshots and beside 0.2.0. |
+| [Attacking the rules that came with the keyring](runs/attacking-the-new-rules.md) | A tester's three finds in paying with no read and in pauses, and verdicts on seven proofs. |
 | [Attacking lineups](runs/attacking-lineups.md) | A third reader's nine finds in version 2, and what held on real processes with anchors. |
 
 ## Proposals

@@ -919,7 +919,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4240](Z4240-what-the-thawing-mocks-showed.md) | 2 | TypeScript sent a timed-out payment without asking its shop, and waited out a final refusal (Z4241) | Fixed |
 | [Z4242](Z4242-twins-of-misread-input.md) | 2 | The command took `1.000` for one, and the SDKs made a folder named `~` (Z4243) | Fixed |
 | [Z3103](Z3103-a-dead-connection.md) | 2 | After a change of network, a payment waits on a dead connection | Fixed |
-| [Z4300](Z4300-a-word-leaves-the-last-life-open.md) | 1 | After a true `trust`, a whole copy of the last life can still vote | Fixed, but for a likely limit |
+| [Z4300](Z4300-a-word-leaves-the-last-life-open.md) | 1 | After a true `trust`, a whole copy of the last life can still vote | Fixed, but for a limit |
 | [Z4302](Z4302-a-witness-follows-a-lost-store.md) | 1 | A witness that has followed a lost store vouches for another old disk | Fixed |
 | [Z4303](Z4303-a-copy-of-a-store-that-has-jumped.md) | 2 | A copy that was made during a recovery only steps | Fixed |
 | [Z4304](Z4304-a-row-that-is-taken-again.md) | 2 | A row that was left and taken again no longer proves a disk old | Fixed |
@@ -931,6 +931,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4352](Z4352-a-liar-frames-an-honest-seat.md) | 2 | A liar can have an honest seat named as a withholder | Fixed |
 | [Z4353](Z4353-a-lowered-meter-starves-deliveries.md) | 3 | Once the meter is lowered, one client can starve others' deliveries | Open |
 | [Z4354](Z4354-forged-splices-hold-up-an-import.md) | 3 | A forged parcel's splices can hold up an import | Open |
+| [Z4620](Z4620-another-devices-receipt.md) | 2 | A wallet that spares its read takes another device's receipt for its own | Fixed |
+| [Z4621](Z4621-a-closed-lane-pays-an-id-again.md) | 2 | After a false glance, a closed lane pays an id again | Open |
+| [Z4622](Z4622-a-restart-forgets-a-pause.md) | 1 | A resumed snapshot forgets its pause at a restart | Fixed |
 | [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Open |
 | [Z4330](Z4330-one-unit-puts-every-deposit-in-doubt.md) | 3 | One unit that validators cannot place fails a shop's `/health` for good | Fixed |
 | [Z4331](Z4331-the-labs-senders-keep-the-old-committee.md) | 3 | After a change of keys, the lab's direct senders name the old committee | Fixed |

@@ -30,3 +30,5 @@ Nothing.
 
 **What it does not prove.** A ledger on which an account can change its key escapes it. That changes the rules of voting, and what an address means to every verifier of a receipt, and was not built.
 So does a share that cannot be copied, as in an HSM. A replacement that always moved the money would escape it for that money, but not for what is later paid to the old address. The guide offers that by hand.
+
+[A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, refused this as a limit.

@@ -22,3 +22,5 @@ A snapshot no longer sends a payout that was called `cancelled` ([call-offs](../
 - **An invoice.** Only the resumption ends `may_be_forgotten`. With no operator, that would have to last for ever after any reboot.
 
 The first is Z50's proof, with "halt" for "cancellation". The table needs no operator.
+
+[A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, refused this as a limit.

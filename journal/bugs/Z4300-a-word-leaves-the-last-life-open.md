@@ -1,6 +1,6 @@
 # Z4300: After a true `trust`, a whole copy of the last life can still vote
 
-> 2027-01-10, `66bc7c88`. Rank 1. **Fixed, but for a likely limit.**
+> 2027-01-10, `66bc7c88`. Rank 1. **Fixed, but for a limit.**
 
 ## How it showed
 
@@ -34,6 +34,8 @@ In 2, P5 has A, B and L certify U. In 1, the image and B read the same bits as i
 
 The premise holds in two cases. With no anchor, a snapshot of memory reads nothing off its machine. With one, `trust --alone` counts while the old database is out of reach.
 The only other design refuses both words, so that payments stop until B or that database returns. An operator has that design by giving no word. Both words say that no such machine will come back.
+
+[A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, accepted this proof.
 
 ## Tests
 

@@ -35,6 +35,8 @@ So it is version 1's double spend ([U2](U2-a-twin-goes-unnoticed.md)), and lasts
 **What a design could still do.** A verifier that knows the roster could refuse a receipt of life 0 that is dated well after it. Receipts do not show their lineup, so that takes a new format in every SDK, and it guards no older or offline verifier.
 A twin of *this* build could stop once it has heard no peer for a while. That breaks P5 for a direct wallet that reaches validators which cannot reach each other, and a stray process is the one least likely to have been upgraded. Neither was built.
 
+[A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, accepted this proof for a part. It is open for a verifier that knows the roster.
+
 ## Tests
 
 `leaving_life_0_shuts_out_the_twins_of_two_seats`, in [`traps/third_reading.rs`](../../crates/sim/tests/traps/third_reading.rs).

@@ -43,6 +43,8 @@ A liar that answers collectors with a false refusal is no longer named. Operator
 
 With a stranger as the carrier in both, A and B get the same messages, and C and D each accuse the other. A bound on C's lag would tell them apart only if T waited longer than that, and the liar chooses when it is funded.
 
+[A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, refused this proof as written.
+
 ## Tests
 
 In [`stocks/shunning.rs`](../../crates/sim/tests/stocks/shunning.rs), `a_liar_has_no_honest_seat_counted_as_a_withholder` and `nor_one_that_was_down_or_paused`. `reads_wait_while_an_honest_seat_is_shunned…` shows the cost.

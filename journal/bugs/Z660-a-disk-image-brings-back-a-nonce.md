@@ -34,3 +34,5 @@ Each answer is `d + ρe + cλs`, where `d`, `e` and `s` are the same, and `ρ` a
 
 **What it does not prove.** It covers FROST, and any scheme with more nonces after as many more restores. A scheme in which each signer *proves* that its nonce is a fixed function of the message has one challenge for each message, and escapes it, as MuSig-DN does.
 That needs a proof in zero knowledge of a hash. Such a scheme was not built, and no audited library for Ed25519 was looked for. So this stays a choice, and the bug stays open.
+
+[A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, refused this as a limit.

@@ -1,6 +1,6 @@
 # Images: what stops a machine that comes back
 
-> 2027-01-10, `61dad17d`. **Holds.** No fresh reader has attacked it yet.
+> 2027-01-10, `61dad17d`. **Holds.** A fresh reader found that [a restart forgot a pause](../bugs/Z4622-a-restart-forgets-a-pause.md).
 
 ## The problem
 

@@ -2,14 +2,14 @@
 //!
 //! A read shows two things. One is the funds, and the last read still proves those: credits only grow, and a slot fixes
 //! every debit before it. The other is whether another copy of the key has used the next slot. A gateway's *glance* shows
-//! that in one near round trip. It is only a hint, so it stands in for the read only where a false one cannot make the
-//! wallet pay twice, or report what it did not pay:
+//! that in one near round trip. It is only a hint, so this is what a false one can do:
 //!
 //! - If the slot has settled, the new transfer can never be certified. The wallet says that it was beaten, or else that no
 //!   receipt shows which it was.
 //! - If another copy has only signed for it, the two are rivals. A gateway could hide that from a read too.
-//! - If that copy signed the very same bytes, its receipt would pass for this payment's. So the read stays, unless the same
-//!   bytes [mean the same payment](Payment::is_told_by_its_bytes).
+//! - If that copy signed the very same bytes, its receipt would pass for this payment's. So it reads after the tap,
+//!   unless the same bytes [mean the same payment](Wallet::is_told_by_its_bytes).
+//! - If that copy has closed the lane, and paid this id on its user's word, what the lane holds can pay it again (bug Z4621).
 //!
 //! The read also stays in a folder that has lately seen another copy, and wherever anything is left to see to. Such a wallet
 //! can [read ahead](Wallet::prepare), while its payer looks at the price.
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{Client, Error};
 use lantern_protocol::Address;
-use lantern_wallet_rules::{names_nothing, order_of, stamp};
+use lantern_wallet_rules::{order_of, stamp};
 use std::{sync::Mutex, time::SystemTime};
 
 impl Wallet {
@@ -49,6 +49,10 @@ impl Wallet {
         if self.recent().await?.is_some() {
             return Ok(self);
         }
+        // A deposit follows a marker, which no other copy can have signed.
+        if !self.is_deposit && !self.is_told_by_its_bytes(payment) {
+            return Ok(self);
+        }
         let network = self.client.network();
         // The steady clock stops while a device sleeps.
         if let Some((recent, time)) = ahead
@@ -60,8 +64,7 @@ impl Wallet {
             return Ok(wallet);
         }
 
-        let is_plain = !self.is_deposit && !self.not_paid_before && !self.is_locked();
-        if !is_plain || !payment.is_told_by_its_bytes(self.address()) {
+        if self.is_deposit || self.not_paid_before || self.is_locked() {
             return Ok(self);
         }
         let (client, address, payment) = (self.client.clone(), self.address(), payment.clone());
@@ -80,17 +83,14 @@ impl Wallet {
             ..self.clone()
         }
     }
-}
 
-impl Payment {
-    /// Whether a transfer with the bytes that this is signed as can only be this payment, whichever copy of the key signed it.
-    fn is_told_by_its_bytes(&self, sender: Address) -> bool {
+    /// Whether a transfer with the bytes that `payment` is signed as can only be that payment, whichever copy of the key signed it.
+    fn is_told_by_its_bytes(&self, payment: &Payment) -> bool {
+        let terms = (payment.recipient, payment.amount, payment.reference);
         let is_its_name = |key: &String| {
-            self.reference == stamp(sender, key)
-                || order_of(key) == Some((self.recipient, self.amount, self.reference))
+            payment.reference == stamp(self.address(), key) || order_of(key) == Some(terms)
         };
-        (names_nothing(self.reference) && self.recipient.is_point())
-            || self.key.iter().any(is_its_name)
+        payment.gets_nonce(self.is_in_order) || payment.key.iter().any(is_its_name)
     }
 }
 

@@ -157,11 +157,7 @@ impl Wallet {
             let mut sign = |payment: &Payment| {
                 let key = key.as_ref().ok_or(Error::Locked)?;
                 let mut transfer = payment.transfer(asker.sender, tally.next);
-                // Copies that pay one list, or buy the same depth, must sign the same bytes. No key has a stake's address.
-                if (payment.key.is_none() || !is_in_order)
-                    && names_nothing(payment.reference)
-                    && payment.recipient.is_point()
-                {
+                if payment.gets_nonce(is_in_order) {
                     transfer.reference = nonce(lantern_protocol::entropy::fresh());
                 }
                 let signed = key.to_store(&network, transfer);
@@ -281,6 +277,13 @@ impl Wallet {
 }
 
 impl Payment {
+    /// Copies that pay one list in order, or buy the same depth, must sign the same bytes. No key has a stake's address.
+    pub(super) fn gets_nonce(&self, is_in_order: bool) -> bool {
+        (self.key.is_none() || !is_in_order)
+            && names_nothing(self.reference)
+            && self.recipient.is_point()
+    }
+
     pub(crate) fn transfer(&self, sender: Address, sequence: u64) -> Transfer {
         Transfer {
             sender,

@@ -1,7 +1,7 @@
 //! Paying with no read after the tap, and what a gateway gains by a false glance.
 
 use crate::{
-    fake::{FUNDS, Fake, Manner, key},
+    fake::{Contests, FUNDS, Fake, Manner, key},
     wallet::Scene,
 };
 use lantern_client::{Error, Payment, PaymentLink, Wallet};
@@ -15,7 +15,10 @@ struct Device(Fake, TempDir);
 impl Device {
     /// One that has paid order 1 on a new network, and one that has only been restored.
     async fn pair() -> (Fake, Self, Self) {
-        let scene = Scene::new();
+        Self::pair_in(Scene::new()).await
+    }
+
+    async fn pair_in(scene: Scene) -> (Fake, Self, Self) {
         let laptop = Self(scene.fake.clone(), scene.restore().await.1);
         let phone = Self(scene.fake.clone(), scene.folder);
         phone.pay(order(1)).await.unwrap();
@@ -172,4 +175,68 @@ async fn a_reference_that_is_used_again_does_not_take_another_devices_receipt() 
         let doubt = phone.pay(rent(key)).await;
         assert!(matches!(doubt, Err(Error::LooksPaid { .. })), "{doubt:?}");
     }
+}
+
+/// Bug Z4620. Nobody lies here, and the laptop's payment has ended before the phone's begins.
+#[tokio::test]
+async fn nor_does_it_after_a_read_that_was_made_ahead() {
+    let (_, phone, laptop) = Device::pair().await;
+    let rent = |month: &str| Payment {
+        key: Some(month.into()),
+        ..order(2)
+    };
+    let wallet = phone.open().await;
+    wallet.prepare().await.unwrap();
+    laptop.pay(rent("january")).await.unwrap();
+    let doubt = wallet.pay(rent("february")).await.map(|it| *it.transfer());
+    assert!(matches!(doubt, Err(Error::LooksPaid { .. })), "{doubt:?}");
+}
+
+/// Bug Z4620. A named row of a list in order gets no nonce, so it may have the bytes of another row.
+#[tokio::test]
+async fn nor_does_a_row_that_is_signed_with_no_nonce() {
+    let (fake, phone, laptop) = Device::pair().await;
+    let row = |number: &str| Payment {
+        key: Some(number.into()),
+        ..plain(20)
+    };
+    let first = laptop.open().await.in_order().pay(row("january/1")).await;
+    fake.ledger().false_glance = Some(1);
+    let second = phone.open().await.in_order().pay(row("february/1")).await;
+    let second = second.ok().map(|it| *it.transfer());
+    assert_ne!(second, Some(*first.unwrap().transfer()));
+}
+
+/// Bug Z4621. The laptop leaves a lane that still holds money, and gives a true word that the rent was not paid.
+#[tokio::test]
+#[should_panic(expected = "the rent was paid twice")]
+async fn after_a_false_glance_a_closed_lane_does_not_pay_an_id_again() {
+    let scene = Scene::new();
+    let rival = scene.elsewhere(1, 30);
+    let (fake, phone, laptop) = Device::pair_in(scene).await;
+    let rent = Payment {
+        key: Some("rent".into()),
+        ..plain(20)
+    };
+    let rent = rent.stamped(fake.sender);
+    let wallet = laptop.open().await;
+    wallet.sign(&[order(15)]).await.unwrap();
+    {
+        let mut ledger = fake.ledger();
+        (ledger.locks, ledger.contests) = (vec![rival], Contests::Deadlock);
+    }
+    let held = wallet.pay(order(15)).await;
+    assert_eq!(wallet.held().await.unwrap().len(), 1, "{held:?}");
+    let warned = wallet.pay(rent.clone()).await;
+    assert!(matches!(warned, Err(Error::MayBeHeld(1))), "{warned:?}");
+    wallet.not_paid_before().pay(rent.clone()).await.unwrap();
+
+    // The few validators that hold the rivals are left out of the next quorum.
+    {
+        let mut ledger = fake.ledger();
+        (ledger.locks, ledger.false_glance) = (Vec::new(), Some(1));
+    }
+    _ = phone.pay(rent).await;
+    let times = amounts(&fake).into_iter().filter(|it| *it == 20).count();
+    assert_eq!(times, 1, "the rent was paid twice");
 }

@@ -204,7 +204,9 @@ impl Safety {
         // What a voter held must not leave if this has ended its life. Any other process must go on, to outbid that claim.
         if self.has_denials() && !(was_admitted && self.is_superseded()) {
             self.lives.admission.is_after_break = false;
-            self.lives.admission.paused_at = None;
+            if self.lives.admission.paused_at.take().is_some() {
+                self.log_end_of_pause();
+            }
         }
 
         let is_current = survey.is_lodged && lodging.round > 0 && *lodging == self.lodging();
@@ -234,6 +236,9 @@ impl Safety {
         let admission = &mut self.lives.admission;
         (admission.is_after_break, admission.denials) = (true, BTreeMap::new());
         admission.paused_at = admission.paused_at.or(end);
+        if end.is_some() {
+            self.log_pause();
+        }
     }
 
     /// Where its log ended at a pause, if it may be a snapshot from then.

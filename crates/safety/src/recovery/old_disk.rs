@@ -33,12 +33,28 @@ impl Safety {
         position <= self.recovery.signed_until || self.joined_at().is_some_and(is_since)
     }
 
+    /// Logs where a voter's log ends at a pause, as at a restart. A start would else take all that it logs meanwhile for signed.
+    pub(crate) fn log_pause(&mut self) {
+        if self.joined_at().is_some() && !self.recovery.state.is_restarting() {
+            self.note_end_at_restart();
+            self.log_recovery_state();
+        }
+    }
+
+    /// Peers have answered since the pause.
+    pub(crate) fn log_end_of_pause(&mut self) {
+        if self.joined_at().is_some() && self.recovery.state.end_at_restart.take().is_some() {
+            self.recovery.resumed_at = Some(self.log_recovery_state());
+        }
+    }
+
     /// Signs the end of the durable log, for peers to keep and show to [`Self::check_for_old_disk`].
     ///
-    /// It signs nothing until its joining is durable, or just after a pause. Until then its disk may be old, and a position signed on that
+    /// It signs nothing until its joining is durable, and the end of any pause. Until then its disk may be old, and a position signed on that
     /// disk could replace, at its peers, the one that shows it.
     pub fn sign_end(&self) -> Option<Signed<Position>> {
-        let may_sign = self.has_joined_durably() && self.paused_at().is_none();
+        let has_resumed = (self.recovery.resumed_at).is_none_or(|it| self.wal.synced() > it);
+        let may_sign = self.has_joined_durably() && self.paused_at().is_none() && has_resumed;
         may_sign.then(|| self.sign(self.synced_position()))
     }
 }

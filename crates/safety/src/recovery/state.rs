@@ -12,7 +12,7 @@ pub struct RecoveryState {
     /// It votes on no batch that was issued at or before this.
     pub(super) fence: WallTime,
     pub(crate) loss: Loss,
-    /// During an ordinary restart: where the log ended. A second crash must not move this, or the records of the
+    /// During an ordinary restart or a pause: where the log ended. A second crash must not move this, or the records of the
     /// restart itself could hide that the disk is old.
     pub(super) end_at_restart: Option<LogIndex>,
 }

@@ -75,6 +75,48 @@ fn what_it_logs_meanwhile_hides_nothing() {
     cannot_spend_again(&mut cluster, &paid);
 }
 
+/// Bug Z4622. The same, but the process is restarted before any peer has answered, and may first load its store again.
+/// Its witness came back with the snapshot.
+#[test]
+fn nor_does_a_restart_forget_where_it_was_paused() {
+    for reloads in [true, false] {
+        let (mut cluster, paid) = resumed(|cluster| cluster.run(60_000));
+        for sequence in 1..100 {
+            let payment = cluster.founding.transfer(BOB, sequence, BOB, 1);
+            let receipt = pocket(&mut cluster, &[payment], &[1, 2]);
+            cluster.tell(cluster.client(), 0..3, Request::Deliver(receipt.into()));
+            cluster.run(20);
+        }
+        if reloads {
+            cluster.run(2_000);
+            cluster.resume_image(0, cluster.image(0));
+        }
+        cluster.run(2_000);
+        cluster.crash(0);
+        cluster.start(0);
+
+        cluster.heal();
+        joins(&mut cluster, 0);
+        cannot_spend_again(&mut cluster, &paid);
+        assert_eq!(cluster.count(0, Event::OldDisk), 1);
+    }
+}
+
+/// What it signs after a true pause is its own at the next start.
+#[test]
+fn a_restart_after_a_true_pause_finds_no_old_disk() {
+    let mut cluster = cluster();
+    cluster.run(1_000);
+    cluster.pause(0, 60_000);
+    cluster.run(60_100);
+    cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), HONEST);
+    cluster.run(3_000);
+    cluster.crash(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    assert_eq!(cluster.count(0, Event::OldDisk), 0);
+}
+
 /// The other voter loses its disk, and asks for the snapshot's report, which lacks the lock. The snapshot hears from nobody else.
 #[test]
 fn nor_does_it_count_as_a_voter_for_a_lost_disk() {

@@ -69,6 +69,10 @@ impl Joining {
             .kept
             .into_iter()
             .for_each(|kept| replica.resume_life(kept));
+        // This comes before it votes again, which would else end the pause in its log.
+        if patience.is_after_break && !replica.safety().wal().is_anchored() {
+            self.on_break(replica);
+        }
     }
 
     /// This comes before every input. A snapshot of memory that is resumed looks like a long pause, or a clock that jumps ahead.
