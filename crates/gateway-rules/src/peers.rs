@@ -501,6 +501,10 @@ impl Peers {
         voting
     }
 
+    pub fn least_round_trip(&self, validator: ValidatorId) -> Duration {
+        self.peer(validator).least_round_trip.unwrap_or_default()
+    }
+
     pub fn is_prompt(&self, validator: ValidatorId) -> bool {
         self.peer(validator)
             .round_trip

@@ -4,6 +4,9 @@
 //! has a quorum of barriers it forwards them. Each validator that has caught up with a quorum of
 //! them replies with a result, and a quorum of results makes a proof for each query.
 //!
+//! Validators that list this gateway also push their barriers to each other, and a forwarded one would only cost each of them a
+//! signature check. So while results come sooner than forwarding could explain, it is put off, and is then seldom needed.
+//!
 //! A Byzantine validator can sign a barrier that nobody will ever reach, so the first quorum may not
 //! be enough, and later barriers are forwarded too. Each such message costs signature checks, so
 //! they go at growing intervals, and only to validators that have not answered.
@@ -93,6 +96,11 @@ struct OpenRead<Q: Kind> {
     barriers: BTreeMap<ValidatorId, Signed<ReadBarrier>>,
     /// When it was first seen to have a quorum of barriers.
     quorum_at: Option<Instant>,
+    /// How long barriers are then kept back, and when they first went.
+    patience: Duration,
+    first_forwarded_at: Option<Instant>,
+    /// How many validators gave a first result that no forwarded barrier can have led to.
+    unaided: usize,
     /// Whose barriers have not been forwarded.
     unforwarded: Vec<ValidatorId>,
     /// When barriers were last forwarded, and how many times they have been.
@@ -118,6 +126,8 @@ pub struct Reads<Q: Kind = Query> {
     /// The queries that were proved after their callers timed out, each with its read and its span.
     late: BTreeMap<Wanted<Q>, (RequestId, usize)>,
     pace: Pace,
+    /// Whether the last read to end needed no forwarding.
+    is_pushed: bool,
     /// Those that a quorum has answered for the pool, until it takes them.
     pub ended: Vec<FundsRead>,
 }
@@ -131,6 +141,7 @@ impl<Q: Kind> Reads<Q> {
             callers: BTreeMap::new(),
             late: BTreeMap::new(),
             pace: Pace::new(interval, tuning::FULL_RATE),
+            is_pushed: false,
             ended: Vec::new(),
         }
     }
@@ -195,10 +206,15 @@ impl<Q: Kind> Reads<Q> {
             Reply::Rejected(RequestError::Fenced) => _ = open.refusals.by.insert(from),
             Reply::PartBarrier(part) if part.signer == from => open.add_part(part),
             reply => {
+                let heard = open.results.heard();
                 if let Some(answer) = Q::result_in(reply)
                     && answer.1.signer == from
                     && open.results.add(&open.read, answer)
                 {
+                    let trip = context.peers.least_round_trip(from);
+                    let is_unaided =
+                        (open.first_forwarded_at).is_none_or(|at| context.now < at + trip);
+                    open.unaided += usize::from(is_unaided && open.results.heard() > heard);
                     open.compacting.has_news = true;
                     if open.checks_all {
                         open.results.check_all(&open.read);
@@ -271,6 +287,7 @@ impl<Q: Kind> Reads<Q> {
                 open.results.check_all(&open.read);
             }
             if open.has_ended(context) {
+                self.is_pushed = open.unaided > context.network.faults();
                 ended.push(id);
             } else if !open.is_late(context) {
                 open.advance(context, id);
@@ -331,6 +348,9 @@ impl<Q: Kind> Reads<Q> {
             asked_at: context.now,
             barriers: BTreeMap::new(),
             quorum_at: None,
+            patience: tuning::WAIT_FOR_CERTAIN_BARRIERS * u64::from(self.is_pushed),
+            first_forwarded_at: None,
+            unaided: 0,
             unforwarded: Vec::new(),
             forwarded_at: Instant::ZERO,
             forwardings: 0,
@@ -491,7 +511,9 @@ impl<Q: Kind> OpenRead<Q> {
                         .after(self.forwardings - 1)
                         .max(least);
         let signers = self.barriers.len() - held_back.len() + self.parts.len();
-        if signers >= quorum && has_news && (asks_again || is_due) {
+        let may_be_pushed =
+            self.parts.is_empty() && self.quorum_at.is_some_and(|at| now < at + self.patience);
+        if signers >= quorum && has_news && (asks_again || is_due && !may_be_pushed) {
             self.forward_barriers(context, id, &held_back);
         }
     }
@@ -540,6 +562,7 @@ impl<Q: Kind> OpenRead<Q> {
             context.ask_again(id, self.silent(context), Request::AwaitParts(parts));
         }
 
+        self.first_forwarded_at.get_or_insert(context.now);
         self.forwarded_at = context.now;
         self.forwardings += 1;
     }

@@ -458,7 +458,7 @@ pub mod reads {
     /// In a slow read it is at least the read's age divided by this. Busy validators' barriers come one by one for seconds.
     pub const AGE_PER_FORWARDING: u64 = 4;
 
-    /// How long a quorum of barriers waits for others to replace the doubtful ones: about the
+    /// How long a quorum of barriers waits for others to replace the doubtful ones, or for pushed ones to do its work: about the
     /// spread of a wide area's round trips.
     pub const WAIT_FOR_CERTAIN_BARRIERS: Duration = Duration(200);
 

@@ -17,8 +17,8 @@ use anyhow::{Context as _, Result, bail, ensure};
 use committee::Committee;
 use lantern_gateway::Config;
 use lantern_protocol::{
-    Certificate, Digest, Header, Network, Receipt, Reference, SignedTransfer, Transfer, Verified,
-    Verify as _, encode,
+    Certificate, CompactProof, Digest, Header, LaneProof, LaneQuery, Network, Nonce, Receipt,
+    Reference, SignedTransfer, Transfer, Verified, Verify as _, encode,
 };
 use rayon::prelude::*;
 use serde_json::{Value, json};
@@ -33,7 +33,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{sync::mpsc, task::JoinSet, time::timeout};
-use wallet::{Habits, Route};
+use wallet::{Connection, Habits, Route};
 
 const GATEWAY: Node = Node::Gateway(0);
 
@@ -62,6 +62,9 @@ pub struct Args {
     /// For comparison: send the same payments on one stream.
     #[arg(long, conflicts_with = "Habits")]
     stream: bool,
+    /// Each wallet reads its account, and does not pay. Played validators all differ on so many percent of accounts.
+    #[arg(long, value_name = "PERCENT", conflicts_with = "stream")]
+    reads: Option<u8>,
     /// The lab plays the validators, who check nothing. The farthest takes this many milliseconds to answer.
     #[arg(long, value_name = "MS")]
     played: Option<u64>,
@@ -77,6 +80,7 @@ struct Run {
     network: Arc<Network>,
     route: Route,
     rate: u64,
+    reads: bool,
     transfers: Vec<SignedTransfer>,
     next: AtomicUsize,
     clock: Clock,
@@ -104,7 +108,9 @@ impl Args {
         let transfers = sign(&network, offered, spec.funds.wallets);
 
         let _committee = match self.played.map(Duration::from_millis) {
-            Some(farthest) => Some(Committee::start(&spec, &network, farthest).await?),
+            Some(farthest) => {
+                Some(Committee::start(&spec, &network, farthest, self.reads.unwrap_or(0)).await?)
+            }
             None => None,
         };
         let mut host = cores.run(|| Host::start(files, &self.out.join("logs")))?;
@@ -114,6 +120,7 @@ impl Args {
             network,
             route,
             rate: self.rate,
+            reads: self.reads.is_some(),
             transfers,
             next: AtomicUsize::new(0),
             clock: Clock::starting_at(unix_ms() + 3_000)?,
@@ -136,11 +143,12 @@ impl Args {
     /// The wallets' way to the gateway, whose settings this changes to match.
     fn route(&self, files: &Files) -> Result<Route> {
         let mut config = Config::load(&files.config(GATEWAY))?;
-        let mut route = Route::new(config.listen, self.habits);
+        let mut route = Route::new(config.listen, self.habits, self.reads.is_some());
+        config.max_connections = config.max_connections.max(self.connections + 1);
         if self.habits.tls {
             config.tls = Some(route.secure(&files.home(GATEWAY))?);
-            config.save(&files.config(GATEWAY))?;
         }
+        config.save(&files.config(GATEWAY))?;
         Ok(route)
     }
 
@@ -181,9 +189,11 @@ impl Args {
             "gateway_cpu_us": cpu_us,
             "gateway_rss_mib": after.peak_rss >> 20,
         });
-        if let Some(receipt) = run.sample.get() {
+        if !self.stream {
             result["bytes_sent"] = each(run.route.sent.load(Ordering::Relaxed)).into();
             result["bytes_received"] = each(run.route.received.load(Ordering::Relaxed)).into();
+        }
+        if let Some(receipt) = run.sample.get() {
             result["receipt"] = describe(&run.network, receipt)?;
         }
         println!("{result}");
@@ -241,6 +251,12 @@ impl Run {
             self.clock.reach(self.due(index)).await;
             waits.due += 1;
 
+            if self.reads {
+                if self.read(&mut connection, index).await? {
+                    waits.finish(self.clock.now().saturating_sub(self.due(index)));
+                }
+                continue;
+            }
             let answer = timeout(PATIENCE, self.route.pay(&mut connection, signed)).await;
             match answer.unwrap_or_else(|late| Err(late.into())) {
                 Ok(receipt) => {
@@ -253,6 +269,34 @@ impl Run {
                 Err(failure) => _ = self.first_failure.set(failure),
             }
         }
+    }
+
+    /// Says whether the read was answered. Only some proofs are verified, or that would take more cores than the gateway has.
+    async fn read(&self, connection: &mut Option<Connection>, index: usize) -> Result<bool> {
+        let query = LaneQuery {
+            nonce: Nonce(rand::random()),
+            account: self.transfers[index].transfer.sender,
+            lane: 0,
+        };
+        let answer = timeout(
+            PATIENCE,
+            self.route.post(connection, "/v1/reads/lane", &query),
+        )
+        .await;
+        let body = match answer.unwrap_or_else(|late| Err(late.into())) {
+            Ok(body) => body,
+            Err(failure) => {
+                _ = self.first_failure.set(failure);
+                return Ok(false);
+            }
+        };
+        if index.is_multiple_of(64) {
+            match serde_json::from_slice::<LaneProof>(&body) {
+                Ok(proof) => _ = proof.verify(&self.network, &query)?,
+                Err(_) => _ = CompactProof(body.into()).read_lane(&self.network, &query)?,
+            }
+        }
+        Ok(true)
     }
 
     fn verify(&self, signed: &SignedTransfer, receipt: &Receipt) -> Result<()> {

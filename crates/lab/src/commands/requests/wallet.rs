@@ -1,7 +1,7 @@
-//! A wallet's side of `POST /v1/transfers`, with every byte of its connection counted.
+//! A wallet's side of a payment or a read, with every byte of its connection counted.
 
 use anyhow::{Result, ensure};
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use hyper::{
     Request, StatusCode,
     client::conn::{http1, http2},
@@ -22,7 +22,7 @@ use std::{
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
+    net::TcpSocket,
 };
 use tokio_rustls::TlsConnector;
 use tokio_util::io::{InspectReader, InspectWriter};
@@ -39,7 +39,7 @@ pub struct Habits {
     /// Open a connection for each payment, and never resume a TLS session.
     #[arg(long)]
     new_connections: bool,
-    /// Take receipts as JSON, and not as bytes.
+    /// Take receipts or proofs as JSON, and not as bytes.
     #[arg(long)]
     json_receipts: bool,
 }
@@ -48,6 +48,8 @@ pub struct Habits {
 pub struct Route {
     address: SocketAddr,
     habits: Habits,
+    /// Whether connections come from many addresses, since one client's reads are limited.
+    is_crowd: bool,
     tls: Option<TlsConnector>,
     /// The bytes that went each way over TCP, handshakes included.
     pub sent: Arc<AtomicU64>,
@@ -61,10 +63,11 @@ pub enum Connection {
 }
 
 impl Route {
-    pub fn new(address: SocketAddr, habits: Habits) -> Self {
+    pub fn new(address: SocketAddr, habits: Habits, is_crowd: bool) -> Self {
         Self {
             address,
             habits,
+            is_crowd,
             tls: None,
             sent: Arc::default(),
             received: Arc::default(),
@@ -109,15 +112,29 @@ impl Route {
         kept: &mut Option<Connection>,
         signed: &SignedTransfer,
     ) -> Result<Receipt> {
+        let body = self.post(kept, "/v1/transfers", signed).await?;
+        Ok(match self.habits.json_receipts {
+            true => serde_json::from_slice(&body)?,
+            false => decode(&body)?,
+        })
+    }
+
+    /// The answer to `body` at `path`, likewise.
+    pub async fn post(
+        &self,
+        kept: &mut Option<Connection>,
+        path: &str,
+        body: &impl serde::Serialize,
+    ) -> Result<Bytes> {
         let mut connection = match kept.take() {
             Some(connection) => connection,
             None => self.connect().await?,
         };
         let is_json = self.habits.json_receipts;
-        let request = Request::post(format!("http://{}/v1/transfers", self.address))
+        let request = Request::post(format!("http://{}{path}", self.address))
             .header(CONTENT_TYPE, "application/json")
             .header(ACCEPT, if is_json { "application/json" } else { BINARY })
-            .body(serde_json::to_vec(signed)?.into())?;
+            .body(serde_json::to_vec(body)?.into())?;
 
         let response = match &mut connection {
             Connection::Http1(sender) => {
@@ -133,15 +150,15 @@ impl Route {
         }
 
         ensure!(status == StatusCode::OK, "the gateway said {status}");
-        Ok(if is_json {
-            serde_json::from_slice(&body)?
-        } else {
-            decode(&body)?
-        })
+        Ok(body)
     }
 
     async fn connect(&self) -> Result<Connection> {
-        let socket = TcpStream::connect(self.address).await?;
+        let socket = TcpSocket::new_v4()?;
+        if self.is_crowd {
+            socket.bind(([127, 1, rand::random(), 1], 0).into())?;
+        }
+        let socket = socket.connect(self.address).await?;
         socket.set_nodelay(true)?;
         // All wallets share one address here, and its ports would soon all be in TIME_WAIT.
         socket.set_zero_linger()?;
