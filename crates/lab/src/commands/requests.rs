@@ -144,7 +144,8 @@ impl Args {
     fn route(&self, files: &Files) -> Result<Route> {
         let mut config = Config::load(&files.config(GATEWAY))?;
         let mut route = Route::new(config.listen, self.habits, self.reads.is_some());
-        config.max_connections = config.max_connections.max(self.connections + 1);
+        // Only a quarter may be new at once.
+        config.max_connections = config.max_connections.max(4 * self.connections + 4);
         if self.habits.tls {
             config.tls = Some(route.secure(&files.home(GATEWAY))?);
         }
