@@ -45,13 +45,6 @@ func witnessesIn[C any](proof Compact, size int) (place ReadPlace, witnesses []W
 	return place, witnesses, d.err
 }
 
-// areEnough: a quorum is, and so are f + 1 in a compact proof, if all say the same.
-func areEnough[C comparable](c *Committee, witnesses []WitnessOf[C], isCompact bool) bool {
-	differs := func(w WitnessOf[C]) bool { return w.Counters != witnesses[0].Counters }
-	faults := (len(c.Validators) - 1) / 3
-	return len(witnesses) >= c.quorum() || isCompact && len(witnesses) > faults && !slices.ContainsFunc(witnesses, differs)
-}
-
 // formFor has three reads in four ask for a compact proof.
 func formFor(q Query) []string {
 	if q.Nonce[1]%4 == 0 {
@@ -70,6 +63,5 @@ func proofIn[C any](r Reply, size int) (p ProofOf[C], ok bool) {
 	if p.ReadPlace, p.Witnesses, err = witnessesIn[C](r.Body, size); err != nil {
 		record.Wrong("D21/undecodable", "%v: %q", err, r.Body)
 	}
-	p.isCompact = true
 	return p, err == nil
 }

@@ -24,7 +24,7 @@ func TestCompactProofsGetTheVerdictsOfTheVectors(t *testing.T) {
 		if err != nil {
 			return Reading{}, err
 		}
-		return c.VerifyRead(vectors.Query, ReadProof{place, witnesses, true})
+		return c.VerifyRead(vectors.Query, ReadProof{place, witnesses})
 	}
 	if len(vectors.Compact.Good) == 0 || len(vectors.Compact.Bad) == 0 {
 		t.Fatal("there are no vectors")

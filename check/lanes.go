@@ -40,7 +40,7 @@ func (s Slot) count() uint64 { return s.Sequence % laneLength }
 func (r LaneReading) highest() uint64 { return r.Next / laneLength }
 
 func (c *Committee) VerifyLaneRead(q LaneQuery, p LaneProof) (LaneReading, error) {
-	if !areEnough(c, p.Witnesses, p.isCompact) {
+	if len(p.Witnesses) < quorum {
 		return LaneReading{}, errors.New("too few witnesses")
 	}
 	if err := c.mayAnswer(p.Committee); err != nil {

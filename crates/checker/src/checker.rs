@@ -92,7 +92,7 @@ impl Checker {
                     self.count(at, &header, &votes);
                 }
             }
-            Event::ReadBegan { .. } | Event::ReadEnded { .. } | Event::CompactReadEnded { .. } => {}
+            Event::ReadBegan { .. } | Event::ReadEnded { .. } => {}
             Event::Snapshot(..) if !share.is_first() => {}
             Event::Snapshot(validator, accounts) => {
                 let mut ledger = Ledger::new(crate::Comparison::Exact);
@@ -131,10 +131,7 @@ impl Checker {
             Event::ReadEnded {
                 query,
                 proof: Some(proof),
-            } => self.answer(at, query, (proof, false), bounds),
-            Event::CompactReadEnded { query, proof } => {
-                self.answer(at, query, (proof, true), bounds)
-            }
+            } => self.answer(at, query, proof, bounds),
             _ => unreachable!("only a read has bounds"),
         }
     }
@@ -287,7 +284,7 @@ impl Checker {
             .owe(transfer.slot(), Promise::Deliverable, &mut self.summary);
     }
 
-    fn answer(&mut self, at: Micros, query: &[u8; 48], proof: (&[u8], bool), bounds: &Bounds) {
+    fn answer(&mut self, at: Micros, query: &[u8; 48], proof: &[u8], bounds: &Bounds) {
         match reads::witnesses(&mut self.committee, query, proof) {
             Some(witnesses) => self
                 .reads

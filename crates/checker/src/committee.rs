@@ -69,11 +69,8 @@ impl Committee {
     }
 
     pub fn quorum(&self) -> usize {
-        self.keys[&0].len() - self.faults()
-    }
-
-    pub fn faults(&self) -> usize {
-        (self.keys[&0].len() - 1) / 3
+        let size = self.keys[&0].len();
+        size - (size - 1) / 3
     }
 
     pub fn claim(

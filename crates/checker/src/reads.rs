@@ -137,12 +137,8 @@ impl Reads {
     }
 }
 
-/// The witnesses of `proof`, if a quorum of them really answered `query`. If it `is_compact`, so may `f + 1` that agree.
-pub fn witnesses(
-    committee: &mut Committee,
-    query: &Query,
-    (proof, is_compact): (&[u8], bool),
-) -> Option<Vec<Witness>> {
+/// The witnesses of `proof`, if a quorum of them really answered `query`.
+pub fn witnesses(committee: &mut Committee, query: &Query, proof: &[u8]) -> Option<Vec<Witness>> {
     let (index, leaves, number, witnesses) = parse(proof, |reader| {
         Some((
             reader.u32()?,
@@ -161,12 +157,8 @@ pub fn witnesses(
         ))
     };
     let claims: Vec<_> = witnesses.iter().map(claim).collect::<Option<_>>()?;
-    let are_alike = witnesses.iter().all(|it| it.leaf == witnesses[0].leaf);
-    let least = match is_compact && are_alike {
-        true => committee.faults() + 1,
-        false => committee.quorum(),
-    };
-    (claims.len() >= least && !committee.verify(&claims).contains(&false)).then_some(witnesses)
+    (claims.len() >= committee.quorum() && !committee.verify(&claims).contains(&false))
+        .then_some(witnesses)
 }
 
 fn median(witnesses: &[Witness]) -> Counters {

@@ -120,22 +120,13 @@ pub enum Event {
     Healed,
     /// A roster changes keys: its number, and then every seat's key.
     Committee(u16, Vec<[u8; 32]>),
-    /// A read ended in a compact proof. It needs only `f + 1` witnesses if they all say the same.
-    CompactReadEnded {
-        /// The bytes of the `Query`.
-        query: [u8; 48],
-        /// The `ReadProof` that it stands for.
-        proof: Vec<u8>,
-    },
 }
 
 impl Event {
     /// The query, if this is the beginning or the end of a read.
     pub(crate) fn query(&self) -> Option<&[u8; 48]> {
         match self {
-            Self::ReadBegan { query, .. }
-            | Self::ReadEnded { query, .. }
-            | Self::CompactReadEnded { query, .. } => Some(query),
+            Self::ReadBegan { query, .. } | Self::ReadEnded { query, .. } => Some(query),
             _ => None,
         }
     }

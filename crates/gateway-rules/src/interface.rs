@@ -49,6 +49,7 @@ pub struct Settings {
     /// hold up the first second of a burst.
     pub padding_kib: usize,
     /// A compact proof of a read that might be longer than this is first shortened, which takes another round trip.
+    /// Among 100 validators, that is in reads of over 128 queries.
     #[serde(skip)]
     pub proof_bytes: usize,
     /// How many shares of the window and of the queue each client gets. Any other client gets one.
@@ -87,7 +88,7 @@ impl Default for Settings {
             feed_sources: 4,
             shows_own: true,
             padding_kib: 2048,
-            proof_bytes: 8 << 10,
+            proof_bytes: 24 << 10,
             weights: BTreeMap::new(),
             siblings: 0,
             genesis_state: None,

@@ -19,7 +19,7 @@
 //! Anyone can pile up locks on an account, and then read it. So validators give a slow read its barriers and results in part,
 //! and each caller is answered as soon as a quorum has answered its own query. The gateway need not find out who is to blame.
 //!
-//! A caller that takes a compact proof needs only `f + 1` results that agree (`compacting.rs`).
+//! A caller that takes a compact proof is answered apart (`compacting.rs`).
 //!
 //! In a backlog a read takes longer than a caller can be kept waiting, and one that began again at
 //! each retry would never end. So a read goes on after its callers have timed out, and answers them

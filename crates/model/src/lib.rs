@@ -6,7 +6,7 @@
 //!
 //! - [`payments`] has voting, settling, finishing, reads, restarts and recovery.
 //! - [`parts`] has a read whose queries are answered apart.
-//! - [`proposals`] has the counters that may witness a read, and how many must.
+//! - [`proposals`] has the counters that may witness a read.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
 //! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.

@@ -1,4 +1,4 @@
-//! Which counters may witness a read, and how many witnesses it needs.
+//! Which counters may witness a read. Liars can make any one honest witness the median, so each must be right by itself.
 //!
 //! Two payments of one unit each were certified before the read began, and each has two honest voters. During the read the account
 //! may spend a unit, and be paid it back. A gateway may propose any counters at any time, and the liar signs all of them.
@@ -24,8 +24,6 @@ const TRANSFERS: [Set; 4] = [0b0001, 0b0010, SPENT, REPAID];
 pub enum Flaw {
     /// There are no barriers. A validator with no open lock signs its counters, and a whole quorum must sign alike.
     OneRound,
-    /// `f` witnesses that agree are enough.
-    TooFewAlike,
     /// A proposal is signed for a query that has not been answered.
     SignsUnanswered,
     /// It may have fewer credits than the first answer.
@@ -105,7 +103,6 @@ impl Scenario {
     fn provable(&self, world: &World) -> impl Iterator<Item = Counters> {
         let all = (0..=4).flat_map(|credits| [(credits, 0), (credits, 1)]);
         all.filter(|&proposed| match self.flaw {
-            Some(Flaw::TooFewAlike) => true,
             Some(Flaw::OneRound) => {
                 let is_quiet = |node: &&Node| contains(node.settled, node.voted);
                 let quiet = world.nodes.iter().filter(is_quiet);

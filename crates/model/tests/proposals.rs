@@ -6,10 +6,9 @@ use common::{breaks, holds};
 use lantern_model::proposals::{CERTIFIED, FRESH, Flaw, HELD, Scenario};
 
 #[test]
-fn one_honest_witness_is_enough_and_each_rule_for_proposals_is_needed() {
+fn each_honest_witness_is_fresh_and_each_rule_for_proposals_is_needed() {
     holds("a compact proof", Scenario { flaw: None });
     for (flaw, property) in [
-        (Flaw::TooFewAlike, FRESH),
         (Flaw::SignsUnanswered, FRESH),
         (Flaw::SignsBelowFirst, FRESH),
         (Flaw::SignsAboveNow, CERTIFIED),

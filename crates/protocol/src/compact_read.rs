@@ -1,16 +1,12 @@
 //! The proof of a read in few bytes.
 //!
-//! Every honest answer to a read is fresh by itself. So `f + 1` witnesses that give the same counters are enough, since one of
-//! them is honest. Only witnesses that differ need to be a quorum, for their median.
-//!
 //! A witness's *body* is its counters, padded with zeros to a whole number of eight-byte words, and then its path. Each lists only
 //! the words in which it differs from the one before, and the first follows a body of zeros. A [proposal](crate::Proposal) gets
 //! witnesses to sign one root, so that they differ in none.
 
 use crate::{
     Balance, Digest, Invalid, LaneBalance, LaneProof, LaneQuery, LaneWitness, MAX_QUERIES, Network,
-    Query, ReadProof, Reading, Signature, ValidatorId, Witness, decode, merkle, read::Enough,
-    verify::require,
+    Query, ReadProof, Reading, Signature, ValidatorId, Witness, decode, merkle, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -77,8 +73,7 @@ impl CompactProof {
         witnesses * (size_of::<(ValidatorId, Signature)>() + 1 + words * (1 + WORD))
     }
 
-    /// Checks that this answers the reader's own `query`, and works out the balance. The proof that comes with that may have
-    /// too few witnesses for [`ReadProof::verify`].
+    /// Checks that this answers the reader's own `query`, and works out the balance. Also gives the proof that it stands for.
     pub fn read(&self, network: &Network, query: &Query) -> Result<(Balance, ReadProof), Invalid> {
         let (head, all) = self.expand(network)?;
         let witness = |(signer, counters, path, signature)| Witness {
@@ -93,7 +88,7 @@ impl CompactProof {
             committee: head.committee,
             witnesses: all.into_iter().map(witness).collect(),
         };
-        Ok((proof.verify_by(network, query, Enough::Alike)?, proof))
+        Ok((proof.verify(network, query)?, proof))
     }
 
     /// The same, for a `query` that names a lane.
@@ -115,7 +110,7 @@ impl CompactProof {
             committee: head.committee,
             witnesses: all.into_iter().map(witness).collect(),
         };
-        Ok((proof.verify_by(network, query, Enough::Alike)?, proof))
+        Ok((proof.verify(network, query)?, proof))
     }
 
     /// The number of the committee that it claims to be from.

@@ -3,7 +3,7 @@
 use crate::{
     Account, Address, Digest, Invalid, Lane, Network, Nonce, Question, Signature, Slot, Statement,
     ValidatorId, decimal,
-    read::{Enough, median, verify_witnesses},
+    read::{median, verify_witnesses},
     text::Amount,
     verify::require,
 };
@@ -196,21 +196,18 @@ impl LaneBalance {
 impl LaneProof {
     /// Checks that this answers the reader's own `query`, and works out the medians.
     pub fn verify(&self, network: &Network, query: &LaneQuery) -> Result<LaneBalance, Invalid> {
-        self.verify_by(network, query, Enough::Quorum)
-    }
-
-    pub(crate) fn verify_by(
-        &self,
-        network: &Network,
-        query: &LaneQuery,
-        enough: Enough,
-    ) -> Result<LaneBalance, Invalid> {
         let all = || self.witnesses.iter().map(|witness| witness.counters);
         all().try_for_each(|counters| counters.check_fields())?;
         let witnesses = (self.witnesses.iter())
             .map(|one| (one.signer, one.counters, &one.path[..], one.signature));
-        let place = (self.leaf, self.leaves);
-        verify_witnesses(network, query, self.committee, place, witnesses, enough)?;
+        verify_witnesses(
+            network,
+            query,
+            self.committee,
+            self.leaf,
+            self.leaves,
+            witnesses,
+        )?;
 
         // The credits and the balance are taken as `ReadProof::verify` takes them, and for its reasons.
         let debited = median(all().map(|one| one.debited));

@@ -27,7 +27,7 @@ const SETTINGS: [(&str, usize); 15] = [
     ("tick", 300),
     // Whether readers take compact proofs, and from what length those are shortened.
     ("compact", 1),
-    ("proof_bytes", 8 << 10),
+    ("proof_bytes", 24 << 10),
     ("payments", 500),
     ("reads", 100),
     // Honest senders that reach 40% of the validators, and vanish.

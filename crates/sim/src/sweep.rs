@@ -15,10 +15,9 @@ use std::{
 };
 
 /// The simulator's own rare paths. Every [`Event`] of a validator is one too.
-const PATHS: [&str; 14] = [
+const PATHS: [&str; 13] = [
     "blackout",
     "caught_double_vote",
-    "compact_read",
     "invalid_message",
     "lost_unsynced_writes",
     "listed_undecided",

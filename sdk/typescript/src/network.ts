@@ -210,8 +210,8 @@ export class Network {
   }
 
   /** Checks a quorum of claims. Signers come in rising order, so that none can count twice. */
-  verifyQuorum(domain: string, claims: Claim[], committee = 0, least = this.quorum): void {
-    demand(claims.length >= least, "fewer than a quorum of validators signed it");
+  verifyQuorum(domain: string, claims: Claim[], committee = 0): void {
+    demand(claims.length >= this.quorum, "fewer than a quorum of validators signed it");
     let previous = -1;
     for (const claim of claims) {
       this.verifyClaim(domain, claim, committee);
@@ -221,10 +221,10 @@ export class Network {
   }
 
   /** The same for what they say of the present. Only the newest committee may, since retired keys can fall into any hands. */
-  verifyFresh(domain: string, claims: Claim[], committee = 0, least = this.quorum): void {
+  verifyFresh(domain: string, claims: Claim[], committee = 0): void {
     this.#holders(committee);
     demand(committee === this.committee, "it is signed by validators whose keys have since changed");
-    this.verifyQuorum(domain, claims, committee, least);
+    this.verifyQuorum(domain, claims, committee);
   }
 
   /** Checks a claim that names no committee, and says which of its seat's keys signed it. */

@@ -39,7 +39,7 @@ impl Client {
 
     /// A quorum read of an account and one of its lanes.
     pub async fn read_lane(&self, lane: Lane) -> Result<LaneBalance, Error> {
-        Ok(self.witness_lane(lane).await?.0)
+        Ok(self.prove_lane(new_query(lane)).await?.0)
     }
 
     /// Whether a quorum read shows that some transfer has settled in `slot`.
@@ -47,9 +47,12 @@ impl Client {
         Ok(self.read_lane(slot.lane()).await?.counters.lane_next > slot.sequence)
     }
 
-    /// Reads `lane`. The proof may have only `f + 1` witnesses, if those agree.
-    async fn witness_lane(&self, lane: Lane) -> Result<(LaneBalance, LaneProof), Error> {
-        let (query, network) = (&new_query(lane), &self.network);
+    /// Answers `query`, whose nonce must be new.
+    pub(crate) async fn prove_lane(
+        &self,
+        query: LaneQuery,
+    ) -> Result<(LaneBalance, LaneProof), Error> {
+        let (query, network) = (&query, &self.network);
         let attempt = |gateway: Gateway| async move {
             let request = gateway.posting("/v1/reads/lane", query);
             match gateway.binary::<LaneProof>(request).await? {
@@ -61,21 +64,6 @@ impl Client {
                     gateway.check(|| proof.read_lane(network, query)).await
                 }
             }
-        };
-        (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
-    }
-
-    /// Answers `query`, whose nonce must be new, with the witnesses of a whole quorum, for a machine with no network to check.
-    pub(crate) async fn prove_lane(
-        &self,
-        query: LaneQuery,
-    ) -> Result<(LaneBalance, LaneProof), Error> {
-        let attempt = |gateway: Gateway| async move {
-            let proof: LaneProof = gateway.post("/v1/reads/lane", &query).await?;
-            let balance = gateway
-                .check(|| proof.verify(&self.network, &query))
-                .await?;
-            Ok((balance, proof))
         };
         (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
     }
@@ -99,7 +87,7 @@ impl Client {
         let is_open_to_change = |lane: &u16| closed.binary_search_by_key(lane, Row::lane).is_err();
 
         let first = (0..=Lane::HIGHEST).find(is_open_to_change).unwrap_or(0);
-        let (balance, proof) = self.witness_lane(account.lane(first)).await?;
+        let (balance, proof) = self.prove_lane(new_query(account.lane(first))).await?;
         let top = Row::top(&balance.counters);
         let lanes: Vec<_> = (first..top.lane()).filter(is_open_to_change).collect();
         let mut proof = Some(proof);
@@ -125,7 +113,7 @@ impl Client {
         loop {
             let proof = match proof.take() {
                 Some(proof) => proof,
-                None => client.witness_lane(lane).await?.1,
+                None => client.prove_lane(new_query(lane)).await?.1,
             };
             if let Some(row) = agreed_row(&self.network, &proof, lane.number) {
                 return Ok((lane.number == 0 || row.next > lane.first()).then_some(row));

@@ -98,7 +98,7 @@ impl Client {
         (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
     }
 
-    /// Answers `query`, whose nonce must be new, with the witnesses of a whole quorum.
+    /// Answers `query`, whose nonce must be new, with validators' own results, of which they can be asked more.
     pub(crate) async fn prove(&self, query: Query) -> Result<(Balance, ReadProof), Error> {
         let attempt = |gateway: Gateway| async move {
             let proof: ReadProof = gateway.post("/v1/reads", &query).await?;

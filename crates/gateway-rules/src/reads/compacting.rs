@@ -1,9 +1,8 @@
 //! Answering the callers of one read who take [compact proofs](CompactProof).
 //!
-//! Such a caller is answered as soon as `f + 1` validators agree on its query. But in a large read they seldom agree on all the
-//! others, so each would need a path of its own. The gateway then [proposes](Proposal) counters, which gets them to sign one root.
-//! That costs a round trip to those validators, who are the nearest. So it is done only where the proof would be long, and if it
-//! fails, the long proof is given after all.
+//! In a large read validators seldom agree on every query, so each would need a path of its own, and a tree to be built here. The
+//! gateway then [proposes](Proposal) counters, which gets them to sign one root. That costs a round trip. So it is done only where
+//! the proof would be long, and if it fails, the long proof is given after all.
 
 use super::{kinds::Kind, results::Results};
 use crate::{
@@ -79,42 +78,37 @@ impl<Q: Kind> Compacting<Q> {
         results: &mut Results<Q>,
     ) -> Vec<(usize, CompactProof)> {
         let mut proved = self.prove_proposed(context);
-        if !std::mem::take(&mut self.has_news) || results.heard() <= context.network.faults() {
+        let (network, quorum) = (&context.network, context.network.quorum());
+        if !std::mem::take(&mut self.has_news) || results.heard() < quorum {
             return proved;
         }
 
-        let network = &context.network;
-        let (faults, quorum) = (network.faults(), network.quorum());
-        let signers = results.signers();
-        let asked = Vec::from_iter(signers.filter(|&peer| context.peers.speaks(peer, 6)));
-        let is_short = |witnesses| {
-            CompactProof::length(witnesses, read.queries.len()) <= context.settings.proof_bytes
-        };
-        let can_propose = asked.len() > faults && !is_short(quorum);
+        let speaks = |peer: &ValidatorId| context.peers.speaks(*peer, 6);
+        let is_long =
+            CompactProof::length(quorum, read.queries.len()) > context.settings.proof_bytes;
+        let can_propose = is_long && results.signers().filter(speaks).count() >= quorum;
 
         let mut counters = Vec::new();
         self.unproved.retain(|&(leaf, may_propose)| {
-            let witnesses = results.witnesses(&(leaf..leaf + 1));
-            if witnesses <= faults {
+            if results.witnesses(&(leaf..leaf + 1)) < quorum {
                 return true;
             }
-            if can_propose && may_propose && !results.share_a_root(leaf, faults) {
-                let proposed = match results.alike(leaf, faults) {
-                    Some(_) if is_short(faults + 1) => None,
-                    alike => alike.or_else(|| results.worth_proposing(leaf, faults)),
-                };
-                if let Some(proposed) = proposed {
-                    let is_due = context.now >= self.next_at;
-                    counters.extend(is_due.then_some((leaf as u16, proposed)));
-                    self.has_news |= !is_due;
-                    return !is_due;
-                }
+            if can_propose
+                && may_propose
+                && !results.share_a_root(leaf, quorum)
+                && let Some(proposed) = results.worth_proposing(leaf, quorum)
+            {
+                let is_due = context.now >= self.next_at;
+                counters.extend(is_due.then_some((leaf as u16, proposed)));
+                self.has_news |= !is_due;
+                return !is_due;
             }
             let proof = results.compact(network, read, leaf);
             proof.map(|proof| proved.push((leaf, proof))).is_none()
         });
 
         if !counters.is_empty() {
+            let asked = context.peers.up().filter(speaks).collect();
             counters.sort_unstable_by_key(|(leaf, _)| *leaf);
             let proposal = Proposal {
                 read: digest,
@@ -151,7 +145,7 @@ impl<Q: Kind> Compacting<Q> {
     fn prove_proposed(&mut self, context: &Context) -> Vec<(usize, CompactProof)> {
         let mut proved = Vec::new();
         self.proposed.retain_mut(|it| {
-            if std::mem::take(&mut it.has_news) && it.results.heard() > context.network.faults() {
+            if std::mem::take(&mut it.has_news) && it.results.heard() >= context.network.quorum() {
                 it.unproved.retain(|&(own, leaf)| {
                     let proof = it.results.compact(&context.network, &it.read, own);
                     proof.map(|proof| proved.push((leaf, proof))).is_none()

@@ -1,5 +1,5 @@
 //! The validators' results for one read. A result may answer only some of the queries, and a query is proved by any quorum that
-//! answer it, or compactly by `f + 1` that answer it alike.
+//! answer it.
 //!
 //! Validators that sign the same are kept together. Their tree is built only when a proof needs it, since that is most of what a
 //! large read costs a gateway. Until then nothing shows that their counters are what they signed.
@@ -121,9 +121,9 @@ impl<Q: Kind> Results<Q> {
         self.count(|it| it.answers(leaves))
     }
 
-    /// Whether over `faults` validators have answered `leaf` under one root.
-    pub fn share_a_root(&self, leaf: usize, faults: usize) -> bool {
-        let mut many = (self.versions.iter()).take_while(|it| it.signers.len() > faults);
+    /// Whether a `quorum` has answered `leaf` under one root.
+    pub fn share_a_root(&self, leaf: usize, quorum: usize) -> bool {
+        let mut many = (self.versions.iter()).take_while(|it| it.signers.len() >= quorum);
         many.any(|it| it.counters[leaf].is_some())
     }
 
@@ -143,14 +143,8 @@ impl<Q: Kind> Results<Q> {
         answers
     }
 
-    /// What over `faults` validators have all answered to `leaf`.
-    pub fn alike(&self, leaf: usize, faults: usize) -> Option<Q::Counters> {
-        let mut answers = self.answers(leaf).into_iter();
-        answers.find_map(|(counters, count)| (count > faults).then_some(counters))
-    }
-
-    /// The least answer to `leaf` that over `faults` validators should sign, since they gave it, or lacked only some of its credits.
-    pub fn worth_proposing(&self, leaf: usize, faults: usize) -> Option<Q::Counters> {
+    /// The least answer to `leaf` that a `quorum` should sign, since they gave it, or lacked only some of its credits.
+    pub fn worth_proposing(&self, leaf: usize, quorum: usize) -> Option<Q::Counters> {
         let answers = self.answers(leaf);
         let mut lower = 0;
         let found = answers.iter().enumerate().find(|(at, (proposed, count))| {
@@ -159,7 +153,7 @@ impl<Q: Kind> Results<Q> {
                 first.with_credits(proposed.progress().1) == Some(*proposed)
             };
             let signers = answers[..=*at].iter().filter(will_sign);
-            lower > faults && signers.map(|(_, count)| count).sum::<usize>() > faults
+            lower >= quorum && signers.map(|(_, count)| count).sum::<usize>() >= quorum
         });
         found.map(|(_, (proposed, _))| *proposed)
     }
@@ -171,13 +165,10 @@ impl<Q: Kind> Results<Q> {
         read: &Read<Q>,
         leaf: usize,
     ) -> Option<CompactProof> {
-        let alike = self.alike(leaf, network.faults());
-        let mut wanted = alike.map_or(network.quorum(), |_| network.faults() + 1);
+        let mut wanted = network.quorum();
         let mut chosen = Vec::new();
         for (at, it) in self.versions.iter().enumerate() {
-            if let Some(counters) =
-                it.counters[leaf].filter(|it| alike.is_none_or(|all| all == *it))
-            {
+            if let Some(counters) = it.counters[leaf] {
                 let taken = wanted.min(it.signers.len());
                 chosen.extend((taken > 0).then_some((at, counters, taken)));
                 wanted -= taken;

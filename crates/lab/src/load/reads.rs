@@ -44,9 +44,9 @@ pub async fn read(run: &Run, wallet: Wallet, account: Address, gateway: usize) {
             }
         }
     };
-    run.record.add(Event::CompactReadEnded {
+    run.record.add(Event::ReadEnded {
         query: bytes,
-        proof: encode(&proof),
+        proof: Some(encode(&proof)),
     });
 }
 

@@ -22,23 +22,14 @@ fn compact_lanes(proof: &LaneProof) -> CompactProof {
 }
 
 fn good() -> Vec<(&'static str, CompactProof, Balance)> {
-    let counters = counters(2, 1000, 300);
-    let alike = compact(&proof(&network(), &[counters; 2]));
-    let amount = 700;
-    let quorums = reads::good().into_iter();
-    (quorums.map(|(name, proof, balance)| (name, compact(&proof), balance)))
-        .chain([("two agree", alike, Balance { counters, amount })])
-        .collect()
+    let each = |(name, proof, balance)| (name, compact(&proof), balance);
+    reads::good().into_iter().map(each).collect()
 }
 
 fn bad() -> Vec<Bad<CompactProof>> {
     let honest = counters(2, 1000, 300);
-    let flagged = Counters {
-        undecided: true,
-        ..honest
-    };
     let of = |said: &[Counters]| compact(&proof(&network(), said));
-    let (two, alike) = (proof(&network(), &[honest; 2]), of(&[honest; 2]));
+    let (three, alike) = (proof(&network(), &[honest; 3]), of(&[honest; 3]));
     // The last witness ends in its count of changes, which is zero.
     let changed = |index: u8, word: [u8; 8]| {
         spoilt(&alike, |copy| {
@@ -46,24 +37,14 @@ fn bad() -> Vec<Bad<CompactProof>> {
             copy.0.extend([1, index].iter().chain(&word));
         })
     };
-    let twice = spoilt(&two, |copy| copy.witnesses[1] = copy.witnesses[0].clone());
-    let foreign = compact(&proof(&foreign_network(), &[honest; 2]));
+    let twice = spoilt(&three, |copy| copy.witnesses[1] = copy.witnesses[0].clone());
+    let foreign = compact(&proof(&foreign_network(), &[honest; 3]));
     vec![
         ("no witness", of(&[]), Quorum),
-        ("one witness", of(&[honest]), Quorum),
-        (
-            "two that differ",
-            of(&[honest, counters(2, 1001, 300)]),
-            Quorum,
-        ),
-        (
-            "two that differ in their flags",
-            of(&[honest, flagged]),
-            Quorum,
-        ),
+        ("two that agree", of(&[honest; 2]), Quorum),
         ("one witness twice", compact(&twice), Order),
         ("another network", foreign, Invalid::Signature),
-        ("next is 2^53", of(&[counters(1 << 53, 0, 0); 2]), Sequence),
+        ("next is 2^53", of(&[counters(1 << 53, 0, 0); 3]), Sequence),
         ("a changed path", changed(6, [1; 8]), Invalid::Signature),
         ("a word beyond the path", changed(14, [1; 8]), Size),
         (
@@ -106,7 +87,7 @@ pub fn vectors() -> Value {
 }
 
 #[test]
-fn it_needs_a_quorum_or_more_than_f_that_agree() {
+fn it_needs_a_quorum_as_any_proof_does() {
     for (name, proof, balance) in good() {
         let read = proof.read(&network(), &query()).map(|read| read.0);
         assert_eq!(read, Ok(balance), "{name}");
@@ -129,13 +110,6 @@ fn it_stands_for_the_same_proof_of_a_lane() {
     let balance = whole.verify(&network(), &query).unwrap();
     let read = compact_lanes(&whole).read_lane(&network(), &query);
     assert_eq!(read, Ok((balance, whole.clone())));
-
-    for (left_out, verdict) in [(1, Ok(balance)), (2, Err(Quorum))] {
-        let two = spoilt(&whole, |copy| _ = copy.witnesses.remove(left_out));
-        let read = compact_lanes(&two).read_lane(&network(), &query);
-        assert_eq!(read.map(|read| read.0), verdict);
-        assert_eq!(two.verify(&network(), &query), Err(Quorum));
-    }
 }
 
 #[test]
@@ -145,11 +119,11 @@ fn every_leaf_of_every_small_tree_has_one() {
         let said = Vec::from_iter((0..leaves).map(|leaf| counters(0, leaf as u128, 0)));
         let tree = read.tree(&said);
         let sign = |id| Signed::new(&network(), id, &validator(id), read.result(tree.root()));
-        let signers = [0, 1].map(|id| (id, sign(id).signature));
+        let signers = [0, 1, 2].map(|id| (id, sign(id).signature));
         for leaf in (0..leaves).rev().take(17) {
             let place = (leaf as u16, leaves as u16);
             let proof = CompactProof::new(0, place, [(said[leaf], tree.path(leaf), signers)]);
-            assert!(proof.0.len() <= CompactProof::length(2, leaves));
+            assert!(proof.0.len() <= CompactProof::length(3, leaves));
             assert_eq!(
                 proof.read(&network(), &query()).unwrap().0.amount,
                 leaf as u128

@@ -135,7 +135,6 @@ impl Readers {
             return;
         };
 
-        let is_compact = matches!(result, Ok(Response::Compact(_)));
         let proved = match result {
             // The reader knows no later committee than its gateway shows it. Its read must be fresh all the same.
             Ok(Response::Read(proof)) => proof
@@ -148,12 +147,6 @@ impl Readers {
                     .founding
                     .knowing(proof.committee().unwrap_or(0));
                 let (balance, proof) = proof.read(&network, &query).ok().unzip();
-                if proof
-                    .as_ref()
-                    .is_some_and(|it| it.witnesses.len() < network.quorum())
-                {
-                    scene.cluster.reach("compact_read");
-                }
                 proof.zip(balance)
             }
             _ => None,
@@ -162,16 +155,9 @@ impl Readers {
             "read of wallet {wallet}: {:?}",
             proved.as_ref().map(|result| result.1)
         ));
-        let asked = bytes(&query);
-        scene.record(&match proved.as_ref().map(|result| encode(&result.0)) {
-            Some(proof) if is_compact => Event::CompactReadEnded {
-                query: asked,
-                proof,
-            },
-            proof => Event::ReadEnded {
-                query: asked,
-                proof,
-            },
+        scene.record(&Event::ReadEnded {
+            query: bytes(&query),
+            proof: proved.as_ref().map(|result| encode(&result.0)),
         });
 
         let Some((proof, balance)) = proved else {

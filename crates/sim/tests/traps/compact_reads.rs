@@ -260,15 +260,13 @@ fn a_proposal_gives_a_busy_shop_as_short_a_proof_as_a_quiet_account() {
     let lengths = |proofs: Vec<(Query, CompactProof)>| {
         Vec::from_iter(proofs.into_iter().map(|(_, proof)| proof.0.len()))
     };
-    let three_under_one_root = 6 + 3 * 67 + 9 * (1 + 4);
-    let [quiet, busy] = lengths(read_a_busy_shop(usize::MAX, None))[..] else {
-        unreachable!()
-    };
-    assert!(quiet <= three_under_one_root && busy > three_under_one_root);
+    let five_under_one_root = 6 + 5 * 67 + 9 * (1 + 4);
+    let long = lengths(read_a_busy_shop(usize::MAX, None));
+    assert!(long.iter().any(|it| *it > five_under_one_root));
     for lie in [None, Some(Kind::LiesInReads)] {
         let lengths = lengths(read_a_busy_shop(0, lie));
         assert!(
-            lengths.iter().all(|it| *it <= three_under_one_root),
+            lengths.iter().all(|it| *it <= five_under_one_root),
             "{lengths:?}"
         );
     }
