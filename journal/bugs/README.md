@@ -941,4 +941,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4333](Z4333-payout-requests-wait-out-lossy-links.md) | 3 | Requests for payouts went unanswered while links lost packets | Open |
 | [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Fixed under version 2 |
 | [Z4500](Z4500-late-polls-read-the-disk.md) | 2 | Late polls of the feed read the disk, and merchants fell 15 s behind | Fixed |
-| [Z4600](Z4600-a-retired-key-and-f-liars-prove-a-balance.md) | 2 | A retired key and `f` liars prove any balance to a reader that missed the roster | Open |
+| [Z4600](Z4600-a-retired-key-and-f-liars-prove-a-balance.md) | 2 | A retired key and `f` liars prove any balance to a reader that missed the roster | Fixed |

@@ -1,6 +1,6 @@
 # Z4600: A retired key and `f` liars prove any balance to a reader that missed the roster
 
-> 2027-01-10, `885eafbe`. Rank 2. **Open.**
+> 2027-01-10, `885eafbe`. Rank 2. **Fixed.**
 
 ## How it shows
 
@@ -27,3 +27,7 @@ It breaks promise D180. A client that has seen the roster refuses the proof. No 
 | Narrow the promise | Every retired key stays worth as much as a liar, for as long as any client has only the genesis |
 
 A reader cannot tell that it has missed a roster, so no check of its own would help.
+
+## The fix
+
+A compact proof needs a quorum, in every SDK and check. [The decision](../decisions/compact-reads.md) has what that cost.

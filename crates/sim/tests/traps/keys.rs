@@ -154,9 +154,8 @@ fn a_retired_key_and_a_liar_get_no_vote_or_read_in_the_closed_committee() {
     }
 }
 
-/// Bug Z4600. They need no honest validator's help, as they do for a quorum.
+/// Bug Z4600. A quorum needs an honest validator's help, as `f + 1` would not.
 #[test]
-#[should_panic = "a false balance is believed"]
 fn nor_can_they_prove_a_balance_to_a_reader_that_has_not_heard_of_the_roster() {
     let cluster = with_a_stolen_key(|_| {});
     let (founding, query) = (&cluster.founding, query(&cluster, SHOP));
@@ -171,8 +170,14 @@ fn nor_can_they_prove_a_balance_to_a_reader_that_has_not_heard_of_the_roster() {
     let proof = CompactProof::new(0, (0, 1), [(counters, Vec::new(), signers)]);
 
     let read_by = |number| proof.read(&founding.knowing(number), &query);
-    assert_eq!(read_by(1).err(), Some(Invalid::Replaced));
-    assert!(read_by(0).is_err(), "a false balance is believed");
+    for number in [1, 0] {
+        let refusal = read_by(number).err();
+        assert_eq!(
+            refusal,
+            Some(Invalid::Quorum),
+            "a false balance is believed"
+        );
+    }
 }
 
 /// The lineup passes every floor, and the header would have the retired key's vote count.
