@@ -317,7 +317,8 @@ var beforeTheEnd = []string{"P5/late", "P9/behind", "P10/never-back", "D6/exit",
 	"D142/twin-ends", "D168/leaves-life-0", "D77/behind", "D77/each-gateway", "D168/store-opens", "D168/old-wallet"}
 
 // ofNamedActs are the checks that the default timetable does not put to the test.
-var ofNamedActs = []string{"D86/delivered", "D113/signs-again", "D65/cancelling-undone", "D65/cancelled-early", "D65/stays-cancelling", "D136/never-glanced"}
+var ofNamedActs = []string{"D86/delivered", "D113/signs-again", "D65/cancelling-undone", "D65/cancelled-early", "D65/stays-cancelling",
+	"D136/false-answer", "D136/never-glanced"}
 
 // Report judges a record, prints the verdict, and returns the exit code.
 func Report(path string) int {

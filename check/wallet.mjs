@@ -22,7 +22,7 @@ const commands = {
   async pay(recipient, amount) {
     const key = Key.fromPhrase(await readFile(`${values.wallet}.phrase`, "utf8"));
     const wallet = new Wallet(client, key, fileStore(`${values.wallet}.outbox`));
-    const reference = createHash("sha256").update(values.id).digest("hex").slice(0, 32);
+    const reference = values.id ? createHash("sha256").update(values.id).digest("hex").slice(0, 32) : undefined;
     await wallet.pay({ recipient, amount: network.parseAmount(amount), reference });
   },
 };
