@@ -43,6 +43,7 @@ func remote(address string) string {
 
 // isolate starts this program again in a new network namespace. It knows one by its loopback, which is still down.
 func isolate() {
+	need(exec.LookPath("nft")) // It is first used minutes into the run.
 	if need(net.InterfaceByName("lo")).Flags&net.FlagUp == 0 {
 		succeed(exec.Command("ip", "link", "set", "lo", "up"))
 		succeed(exec.Command("ip", "address", "add", remoteHost+"/24", "dev", "lo"))
