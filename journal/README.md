@@ -66,6 +66,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Agreeing on a state without an order](decisions/checkpoint-cuts.md) | Checkpoints without consensus: each signer undoes its last few seconds. | Holds |
 | [Who finishes a stuck transfer](decisions/finishing.md) | Two validators at a time finish everyone's abandoned transfers. | Partly holds |
 | [Compact batches](decisions/compact-batches.md) | Accounts go as prefixes with a checksum, and repeats as references. | Partly holds |
+| [Compact reads](decisions/compact-reads.md) | A read in one round is unsound. Proofs are binary, and a quiet account waits for no busy one. | Holds |
 | [Reads and finishing under attack](decisions/reads-under-attack.md) | Callers' locks take turns, each query of a read is answered by itself, and barriers go from peer to peer. | Holds |
 | [Finishing beside a slow validator](decisions/slow-rounds.md) | A majority sizes a collector's window, and holders wait for a try that is under way. | Holds |
 | [Voting again for what has settled](decisions/settled-resends.md) | A validator remembers 11 million settled slots, so that it can vote again for a resent transfer. | Holds |

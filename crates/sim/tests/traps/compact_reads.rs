@@ -263,11 +263,15 @@ fn a_proposal_gives_a_busy_shop_as_short_a_proof_as_a_quiet_account() {
     let five_under_one_root = 6 + 5 * 67 + 9 * (1 + 4);
     let long = lengths(read_a_busy_shop(usize::MAX, None));
     assert!(long.iter().any(|it| *it > five_under_one_root));
-    for lie in [None, Some(Kind::LiesInReads)] {
-        let lengths = lengths(read_a_busy_shop(0, lie));
-        assert!(
-            lengths.iter().all(|it| *it <= five_under_one_root),
-            "{lengths:?}"
-        );
-    }
+    let short = lengths(read_a_busy_shop(0, None));
+    assert!(
+        short.iter().all(|it| *it <= five_under_one_root),
+        "{short:?}"
+    );
+}
+
+/// It is among the first quorum, so nothing is worth proposing, and the proofs are long.
+#[test]
+fn a_liar_that_answers_at_once_leaves_compact_proofs_right() {
+    assert_eq!(read_a_busy_shop(0, Some(Kind::LiesInReads)).len(), 2);
 }
