@@ -10,6 +10,8 @@
 
 **Fix.** The undo log indexes all its entries by their records. In three runs, merchants' p99 was then 590 to 639 ms. That build also had [the prompter feed](../decisions/a-prompt-feed.md), of which a draft without this fix had fallen behind too.
 
+**The first fix hid payments.** It also indexed repeats, which are not logged, and bear the index of the next record. A poll was then given the repeat in that record's place, with no gap. The simulator's seeds 156 and 190 showed it, after the change had been merged without them. Only logged entries are indexed now.
+
 **Test.** `a_page_is_at_hand_however_many_entries_have_come_since`, in `validator-rules/src/replica/undo.rs`.
 
 **What is left.** A poll that is later than the undo log is long still reads the disk.

@@ -202,6 +202,9 @@ impl Replica {
         self.count_times(Event::ImpossibleOpening, settled.impossible);
 
         self.note_signers(settled);
+        if settled.is_news() {
+            self.undo.on_logged(&settled.entry);
+        }
         self.undo.push(now, &settled.entry, &settled.applied);
         for (entry, leaf) in &settled.woken {
             self.undo.push(now, entry, &[*leaf as u16]);

@@ -46,7 +46,7 @@ pub(crate) struct UndoLog {
     /// The entries that settled nothing, kept in case a cut names one.
     idle: VecDeque<(Instant, IndexedEntry)>,
     pinned_by_idle: Pins,
-    /// The entries of both kinds, each once, in order of their records.
+    /// Those of both kinds that were logged, in order of their records.
     by_record: VecDeque<(LogIndex, Weak<Entry>)>,
     /// While a state is being computed: all that settled since its last slice was taken.
     pub(super) new_steps: Option<Vec<Step>>,
@@ -65,11 +65,13 @@ impl UndoLog {
         }
     }
 
+    /// Notes that an entry was logged, before it is [pushed](Self::push). One that was not has the index of the next that is.
+    pub(super) fn on_logged(&mut self, indexed: &IndexedEntry) {
+        (self.by_record).push_back((indexed.index, Arc::downgrade(&indexed.entry)));
+    }
+
     /// Takes note of an entry, and of the `leaves` that settled at once.
     pub(super) fn push(&mut self, at: Instant, indexed: &IndexedEntry, leaves: &[u16]) {
-        if (self.by_record.back()).is_none_or(|(last, _)| *last < indexed.index) {
-            (self.by_record).push_back((indexed.index, Arc::downgrade(&indexed.entry)));
-        }
         if leaves.is_empty() {
             self.pinned_by_idle
                 .add(&indexed.entry, size_of::<IndexedEntry>());
@@ -286,6 +288,7 @@ mod tests {
         // Every fourth is parked for a while.
         for index in 20..8 * MAX_PAGE as u64 {
             let leaves: &[u16] = if index % 4 == 0 { &[] } else { &[0] };
+            undo.on_logged(&indexed(index));
             undo.push(Instant::ZERO, &indexed(index), leaves);
             if index % 4 == 0 {
                 undo.push(Instant::ZERO, &indexed(index - 20), &[0]);
