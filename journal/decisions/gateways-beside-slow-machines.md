@@ -95,6 +95,22 @@ These are all our runs of the scenarios, unchanged, on twelve cores. Each met it
 The measured capacity itself ranged from 87,000 to 135,000. In the first two of those three, `freeze` drained at capacity from its second second, and was over in its third or fourth. So it may lose only 0.2 to 0.3 s, and loses 0.3 to 0.55.
 A thawed validator probably sends its first questions down links that its peers have closed, and asks again only after 500 ms. We did not show that.
 
+## Under attack
+
+At full size, `9e631e92` had a p99 of 24 s beside 33 attackers. The way out took 200 ms, and 86 even for early voters, while validators had room. We take it that the gateways' own links were full, so that the window rightly shrank.
+Attackers send unasked answers, for which their links are not read for seconds. **But they were still sent every batch,** and often plain, since their word on names went unread too. A link that rests is now sent nothing.
+
+    lantern-lab bench --wan --validators 16 --faulty 5:worst --gateways 2 --wallets 200000 --rate 12000 --seconds 16 --bottleneck gateway-0:90:100 --bottleneck gateway-1:90:100
+
+| Four alternating runs each | Before | After |
+|---|---|---|
+| p99, s | 22.5; 17.8; 18.6; 17.0 | **0.9; 6.6; 8.8; 5.0** |
+| The mean way out, ms | 628; 470; 550; 576 | 35; 532; 180; 167 |
+| Settled, thousands a second | 7.9; 9.2; 8.3; 8.4 | 11.8; 9.8; 9.8; 11.2 |
+
+So a gateway whose link is nearly full can still tip into a backlog, in which each transfer takes more bytes. **And an attacker that stops flooding is sent everything again.** Links must be sized for all 100.
+We did not build sending only to those whose votes are used: the slowest honest third would then live on their peers' feeds.
+
 ## Gateways that are short of cores
 
     lantern-lab bench --validators 4 --faulty 1:dark --wallets 4000000 --crash-rate 0.01 --gateways 4 --cores 4 --rate 200000 --seconds 12 --patience 60

@@ -110,13 +110,14 @@ pub fn overload(world: &mut World, clients: u64, rate: u64, span: Millis) -> Ove
 
 #[test]
 fn under_load_a_large_committee_gets_two_batches_in_three_milliseconds_from_all_gateways() {
-    for (gateways, intervals) in [(1, 10..=10), (12, 16..=19), (40, 25..=25)] {
+    for (gateways, each, expected) in [(1, 10, 10), (12, 10, 18), (40, 125, 25)] {
         let mut world = World::new(100, 200);
         world.cast(0..33, Role::Dark);
         world.gateways_like_ours = gateways;
-        for _ in 0..400 {
-            let first = world.now * 1_000;
-            world.submit(0, 1, pay(&world, first..first + 10, 1));
+        for step in 0..400 {
+            // A light load is enough while the gateway counts its share.
+            let (first, each) = (world.now * 1_000, if step < 300 { 10 } else { each });
+            world.submit(0, 1, pay(&world, first..first + each, 1));
             world.run(10);
         }
         let issued = world.requests().filter_map(|(_, request)| match request {
@@ -125,8 +126,8 @@ fn under_load_a_large_committee_gets_two_batches_in_three_milliseconds_from_all_
         });
         let issued: Vec<_> = issued.collect();
         assert!(issued[1] - issued[0] <= 15, "the first batches go at once");
-        let interval = (issued[issued.len() - 1] - issued[issued.len() - 6]) / 5;
-        assert!(intervals.contains(&interval), "{interval} ms, {gateways}");
+        let five = issued[issued.len() - 1] - issued[issued.len() - 6];
+        assert_eq!(five, 5 * expected, "beside {gateways} gateways");
     }
 }
 

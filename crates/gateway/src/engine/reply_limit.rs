@@ -58,6 +58,11 @@ impl ReplyLimit {
         self.asked += 1;
     }
 
+    /// For how much longer its link is not read.
+    pub fn rest(&self, now: Instant) -> Duration {
+        self.excess.time_owed(now)
+    }
+
     /// Counts a reply of so many `bytes`. If no honest validator would have sent it, returns the
     /// time until which the link must not be read.
     pub fn spend(&mut self, now: Instant, bytes: usize) -> Result<(), Instant> {
