@@ -44,3 +44,11 @@ The next commit removed it. An unlisted gateway's first transfers were then batc
 To skip the wait only for an address that has abandoned before would help the lab's senders, who share one, and no real sender that crashes once.
 
 `FROZEN_COUNT_FOR` also [stays at 10 s](waiting-under-attack.md). The 11 s among 16 come from the lab's shared address, and at full size the attack's backlog already outlasts the load by 50 s. A shorter bar would let in three times as much.
+
+## Under attack at full size
+
+In one run of `9e631e92`, abandoned transfers took 3.3 s at the median and 13 s at p99, while payments themselves took 1.5 s and 24 s. **We did not find the cause.** Among 31 in the simulator, where work takes no time, the same attack gives 1.0 and 1.2 s.
+An address gets no vote beyond 64 open locks, and each of the lab's has about 50 a second at a validator. So by arithmetic its senders are barred once finishing takes over 1.3 s.
+
+Transfers also went on settling for 100 s after the load. We guessed at liars' votes and at their stale hand-overs, but the worst liars give collectors no votes, and an old hand-over is refused.
+The likely cause is that frozen accounts are tried at only 320 a second, that attack froze about 40,000, and some of those can settle. That was not measured.

@@ -9,6 +9,9 @@ import { scratch } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
 import { alice, network } from "./support/vectors.ts";
 
+/** A payment of this amount, with no reference. */
+const plain = (number: number) => ({ ...order(number), reference: undefined });
+
 /** The `phone` has paid order 1, and is opened anew for each call. `ways.glance` replaces the gateway's answer to one. */
 async function setUp(t: TestContext) {
   const [ledger, paths, ways] = [new Ledger(), [] as string[], { glance: undefined as unknown }];
@@ -27,7 +30,7 @@ async function setUp(t: TestContext) {
 
 test("a wallet that is opened anew pays with no read, and shows its balance after one", async (t) => {
   const { ledger, paths, phone } = await setUp(t);
-  for (const number of [2, 3]) await phone().pay(order(number));
+  for (const number of [2, 3]) await phone().pay(plain(number));
   assert.deepEqual(paths.splice(0), ["next", "transfers", "next", "transfers"]);
   assert.equal((await phone().refresh()).amount, BigInt(ledger.rows(alice.address)[0]!.balance));
   assert.deepEqual(paths, ["lane"]);
@@ -35,32 +38,34 @@ test("a wallet that is opened anew pays with no read, and shows its balance afte
 
 test("it reads if the last read does not cover the sum, or the gateway gives no glance", async (t) => {
   const { ledger, paths, ways, phone } = await setUp(t);
-  await assert.rejects(phone().pay({ ...order(2), amount: OPENING }), { code: "insufficient_funds" });
+  await assert.rejects(phone().pay({ ...plain(2), amount: OPENING }), { code: "insufficient_funds" });
   assert.deepEqual([paths.splice(0), ledger.seen.size], [["lane"], 1]);
   ways.glance = "unavailable";
-  await phone().pay(order(2));
+  await phone().pay(plain(2));
   assert.deepEqual(paths, ["next", "lane", "transfers"]);
 });
 
 test("a glance shows another device's payment, and the wallet then goes on reading", async (t) => {
   const { ledger, paths, phone, laptop } = await setUp(t);
-  await laptop().pay(order(2));
-  await phone().pay(order(3));
+  await laptop().pay(plain(2));
+  await phone().pay(plain(3));
   paths.length = 0;
-  await phone().pay(order(4));
+  await phone().pay(plain(4));
   assert.deepEqual([amounts(ledger), ledger.equivocations, paths.includes("next")], [[1, 2, 3, 4], 0, false]);
 });
 
-test("after a false glance, an order is reported as beaten, or is paid once", async (t) => {
-  for (const elsewhere of [[2], [3], [3, 2]]) {
-    const { ledger, ways, phone, laptop } = await setUp(t);
-    for (const number of elsewhere) await laptop().pay(order(number));
-    ways.glance = { next: 1 };
-    const paying = phone().pay(order(2));
-    if (elsewhere.includes(2)) assert.equal((await paying).inclusion.transfer.reference, order(2).reference);
-    else await assert.rejects(paying, { code: "beaten" });
-    assert.deepEqual(amounts(ledger), [1, ...elsewhere]);
-  }
+test("after a false glance, a payment is beaten, though the other looks the same", async (t) => {
+  const { ledger, ways, phone, laptop } = await setUp(t);
+  await laptop().pay(plain(2));
+  ways.glance = { next: 1 };
+  await assert.rejects(phone().pay(plain(2)), { code: "beaten" });
+  assert.deepEqual(amounts(ledger), [1, 2]);
+});
+
+test("no glance serves an order, since only a read shows a closed lane (Z4621)", async (t) => {
+  const { paths, phone } = await setUp(t);
+  await phone().pay(order(2));
+  assert.deepEqual(paths, ["lane", "transfers"]);
 });
 
 test("a payment that is meant to be one more does not take another device's receipt", async (t) => {

@@ -25,8 +25,7 @@ async function setUp(t: TestContext) {
 
 test("a prepared payment makes no read, and the next one does", async (t) => {
   const { paths, phone } = await setUp(t);
-  // No glance stands for the read of a payment with the payer's word.
-  for (const number of [1, 2]) await phone.pay({ ...order(number), notPaidBefore: true });
+  for (const number of [1, 2]) await phone.pay(order(number));
   assert.deepEqual(
     paths.filter((it) => it !== "/v1/rosters"),
     ["/v1/transfers", "/v1/reads/lane", "/v1/transfers"],

@@ -9,7 +9,8 @@
 //! - If another copy has only signed for it, the two are rivals. A gateway could hide that from a read too.
 //! - If that copy signed the very same bytes, its receipt would pass for this payment's. So it reads after the tap,
 //!   unless the same bytes [mean the same payment](Wallet::is_told_by_its_bytes).
-//! - If that copy has closed the lane, and paid this id on its user's word, what the lane holds can pay it again (bug Z4621).
+//! - If that copy has closed the lane, and paid this id on its user's word, what the lane holds could pay it again. So
+//!   no glance serves a payment that has a key.
 //!
 //! The read also stays in a folder that has lately seen another copy, and wherever anything is left to see to. Such a wallet
 //! can [read ahead](Wallet::prepare), while its payer looks at the price.
@@ -17,7 +18,6 @@
 use super::{
     Payment, SHORT, Wallet,
     outbox::Transaction,
-    paid::lookup,
     sign::available,
     sync::{Recent, Synced},
 };
@@ -64,7 +64,7 @@ impl Wallet {
             return Ok(wallet);
         }
 
-        if self.is_deposit || self.not_paid_before || self.is_locked() {
+        if payment.key.is_some() || self.is_deposit || self.not_paid_before || self.is_locked() {
             return Ok(self);
         }
         let (client, address, payment) = (self.client.clone(), self.address(), payment.clone());
@@ -117,8 +117,7 @@ fn kept(
 
     let credited = rows.top.credited;
     let is_funded = available(client.network(), credited, tally) >= payment.amount.into();
-    let is_enough = is_quiet && is_funded && lookup(books, payment)?.is_none();
-    Ok(is_enough.then_some(Synced {
+    Ok((is_quiet && is_funded).then_some(Synced {
         credited,
         tally,
         settled: tally.next,

@@ -72,14 +72,18 @@ fn amounts(fake: &Fake) -> Vec<u64> {
 }
 
 #[tokio::test]
-async fn a_wallet_that_is_opened_anew_pays_with_no_read() {
+async fn a_wallet_that_is_opened_anew_pays_with_no_read_unless_the_payment_has_a_key() {
     let (fake, phone, _) = Device::pair().await;
     let named = Payment {
         key: Some("rent".into()),
         ..plain(30)
     };
-    for payment in [order(2), plain(20), named.stamped(fake.sender)] {
-        assert_eq!(phone.pay(payment).await.unwrap().1, 0);
+    for (payment, reads) in [
+        (order(2), 1),
+        (plain(20), 0),
+        (named.stamped(fake.sender), 1),
+    ] {
+        assert_eq!(phone.pay(payment).await.unwrap().1, reads);
     }
     assert_eq!(amounts(&fake), [11, 12, 20, 30]);
 }
@@ -109,7 +113,7 @@ async fn with_no_quorum_it_signs_nothing() {
     let client = fake.client(&[Manner::Honest]).await;
     let client = client.with_timeout(Duration::from_millis(300));
     let wallet = Wallet::open(phone.1.path(), client).unwrap();
-    let unpaid = wallet.pay(order(2)).await;
+    let unpaid = wallet.pay(plain(20)).await;
     assert!(matches!(unpaid, Err(Error::Unanswered(_))));
     assert_eq!(wallet.sent(9).await.unwrap().len(), 1);
 }
@@ -118,7 +122,7 @@ async fn with_no_quorum_it_signs_nothing() {
 async fn a_glance_shows_another_devices_payment_and_both_go_on_reading() {
     let (fake, phone, laptop) = Device::pair().await;
     for (device, number) in [(&laptop, 2), (&laptop, 3), (&phone, 4), (&phone, 5)] {
-        assert!(device.pay(order(number)).await.unwrap().1 > 0);
+        assert!(device.pay(plain(10 + number)).await.unwrap().1 > 0);
     }
     assert_eq!(fake.ledger().seen.len(), 5, "no rival was signed");
 }
@@ -133,20 +137,12 @@ async fn a_read_that_is_made_ahead_serves_one_payment() {
 }
 
 #[tokio::test]
-async fn after_a_false_glance_an_order_is_beaten_or_is_paid_once() {
-    for elsewhere in [&[2][..], &[3], &[3, 2]] {
-        let (fake, phone, laptop) = Device::pair().await;
-        for &number in elsewhere {
-            laptop.pay(order(number)).await.unwrap();
-        }
-        fake.ledger().false_glance = Some(1);
-        match phone.pay(order(2)).await {
-            Ok((paid, _)) => assert!(elsewhere.contains(&2) && paid.amount == 12),
-            Err(Error::Beaten(_)) => assert_eq!(elsewhere, [3]),
-            Err(error) => panic!("{elsewhere:?}: {error}"),
-        }
-        assert_eq!(amounts(&fake).len(), 1 + elsewhere.len());
-    }
+async fn after_a_false_glance_a_payment_is_beaten_though_the_other_looks_the_same() {
+    let (fake, phone, laptop) = Device::pair().await;
+    laptop.pay(plain(20)).await.unwrap();
+    fake.ledger().false_glance = Some(1);
+    assert!(matches!(phone.pay(plain(20)).await, Err(Error::Beaten(_))));
+    assert_eq!(amounts(&fake), [11, 20]);
 }
 
 #[tokio::test]
@@ -209,7 +205,6 @@ async fn nor_does_a_row_that_is_signed_with_no_nonce() {
 
 /// Bug Z4621. The laptop leaves a lane that still holds money, and gives a true word that the rent was not paid.
 #[tokio::test]
-#[should_panic(expected = "the rent was paid twice")]
 async fn after_a_false_glance_a_closed_lane_does_not_pay_an_id_again() {
     let scene = Scene::new();
     let rival = scene.elsewhere(1, 30);
