@@ -105,6 +105,10 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   await looked();
   await looked();
   await press("Yes, cancel it");
+
+  // It is cancelled only once the ledger says so, which waits for the halt to end.
+  await page.locator(".badge", { hasText: "Cancelling" }).waitFor();
+  await api("treasury/resume", {});
   await page.locator(".badge", { hasText: "Cancelled" }).waitFor();
 
   // A payout that waited on something shows its end with no reload by hand.
@@ -115,6 +119,7 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   await page.locator(".badge", { hasText: "Cancelled" }).waitFor();
 
   // The checkout page goes on following an invoice that has closed.
+  await api("treasury/halt", {});
   const dropped = await api("invoices", { amount: "450" });
   const checkout = await page.context().newPage();
   await checkout.goto(dropped.checkout_url);
@@ -180,6 +185,7 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   assert.match(await page.locator("tbody tr").first().innerText(), /Moby-Dick/);
 
   // Approving what a colleague has just cancelled says that nothing was done.
+  await api("treasury/resume", {});
   const withdrawn = await api("payouts", { recipient: address, amount: "6000" });
   await page.goto(`${url}/dashboard/payouts/${withdrawn.id}`);
   await unfold("Approve");
