@@ -2096,9 +2096,10 @@ A payout is now `cancelled` only once its [call-off](decisions/call-offs.md) is 
 | `only_new_locks_cost_disk`, and two of replay | Another kind of record, and a new argument | As strict |
 | The gateways' tests of feeds | They run with `shows_own` off, which no gateway does. `polled_often` takes a tenth of the most, and not half | As strict: otherwise they would not reach the validators' feeds, and exactly four must still be polled often. Only `random.rs` and one new test there run as shipped |
 | `at_full_load_a_large_committee…` | It pins an interval for each of three numbers of gateways | Stricter. Its first version was weaker, at a twelfth of the load. The case of 25 ms has the old load again |
-| The SDKs' fake gateways, and `prepared.test.ts` | They answer glances, always truly unless a test says otherwise. The prepared payments carry `notPaidBefore`, so that the second still reads | As strict about outcomes. An older test's second payment may now skip the read that it used to make |
+| The SDKs' fake gateways | They answer glances, truly unless a test says otherwise | As strict about outcomes. An older test's payment with no id or reference may now skip its read |
+| `sdk/ahead.rs` and `alone.test.ts`, both new since then | Orders read again (Z4621), so these glance with plain payments. The expected failure passes | As strict. An order is now held to its read, and a plain payment to `beaten` |
 | The simulator's readers and gateways | Three reads in four are compact, and gateways also forge proofs and proposals | Stricter, but each seed is now another run |
 | The checker, and the outside check | For a time they took `f + 1` witnesses that agree | That was weaker, and is undone with [Z4600](bugs/Z4600-a-retired-key-and-f-liars-prove-a-balance.md). The checker has its old bytes, and the outside check only gains acts and checks |
-| `compact_reads.rs` in `protocol`, its model, and two planted bugs | The cases of `f + 1` went with that rule, and two that agree are now refused | Stricter for an account. No test now refuses a lane's compact proof that lacks a quorum |
+| `compact_reads.rs` in `protocol`, its model, and two planted bugs | The cases of `f + 1` went with that rule, and two that agree are now refused | Stricter. A lane's compact proof lost its own case, but goes through the ordinary check |
 | `a_proposal_gives_a_busy_shop…` | It failed once proofs needed a quorum. Its case with a liar now checks balances, and no length | **Weaker,** and changed after it failed. One liar that answers at once keeps proofs long, and no expected failure shows that |
-| The lab's tap | It pays a link's order, and not a bare reference | No fault test, but another workload. A bare reference still takes a read, so older figures are not of the same payment |
+| The lab's tap | It pays a link's order, and not a bare reference | No fault test. Since Z4621 both take a read |
