@@ -2080,6 +2080,7 @@ A payout is now `cancelled` only once its [call-off](decisions/call-offs.md) is 
 | `a_cancellation_outranks_a_signature…` | It waits for `cancelled`, where that had to be the first answer | As strict about what is sent. It no longer sees a wrong status in between |
 | The expected failures of Z50, Z118 and U7 | They pass, and also demand a halt and that nothing is sent. Z118's resumes before it cancels | Stricter. A copy that never resumes no longer says `cancelled` |
 | `assert_halts_for`, `kept.rs`, `refunds.rs`, `stories.rs`, `audits.rs`, `damage.rs`, `power_cuts.rs`, `the_tail_brings_back…` | They follow the new status. The last resumes once, and not twice | As strict |
+| `dashboard.test.js` | It resumes before it expects a cancellation, and halts again for its refunds | Stricter. It keeps every assertion, and also demands "Cancelling" in the halt |
 | The mock gateway | It shows a call-off in its feed, and counts one that comes again only once | As strict. A second signature for a slot still fails every test |
 
 ### The rest
