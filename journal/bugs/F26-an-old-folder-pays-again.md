@@ -32,4 +32,4 @@ One name for the account alone was rejected. Holders who rehearse on one machine
 **What is left, for a second reader.** A machine with no network has its disk, its memory and the draft. After a reboot, or a logout that clears shared memory, with the folder put back, the first two are those of a machine that never signed. The draft's maker need not know of a transfer that nobody has sent. So it must sign.
 A system with no `/dev/shm` is always in that state. So is a backup from before the id that is put in another place.
 
-[A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, accepted that only for a whole disk that goes back, or another machine.
+[A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, accepted that only for a whole disk that goes back, or another machine. [A script](../../check/open-bugs/wallets/f26_old_folder_pays_again.py) shows the rival after a reboot.

@@ -1,5 +1,6 @@
-"""U14. An old folder sends what a restored one has paid. A holder's restored folder signs a second transfer for a slot."""
+"""After a reboot, a holder's restored folder signs a second transfer for a slot. The rest of F26 is fixed, and is the control."""
 
+import os
 import shutil
 
 from lib import main, need
@@ -19,7 +20,7 @@ def test(net):
         result = net.run("pay", ann, 1, "--wallet", old)
         got[case] = net.balance(bob)
         print(f"{case}: the old folder's next payment exits with {result.rc}, and says {result.err.strip()[-130:]!r}. Bob has {got[case]}")
-    need(got["with an id"] == 700, "the control should pay once")
+    need(set(got.values()) == {700}, "the controls should pay once")
 
     cold, shop = holders(net, "h"), net.wallet()[1]
     shutil.copytree(f"{net.dir}/h-legal", f"{net.dir}/backup")
@@ -27,11 +28,25 @@ def test(net):
     need(turns(net, "h", "finance", "legal", "finance").rc == 0, "the first should be signed")
     net.ok("draft", shop, 30, "--from", cold)
     need(turns(net, "h", "security", "legal", "security").rc == 1, "the control should be refused")
-    shutil.rmtree(f"{net.dir}/h-legal")
-    shutil.copytree(f"{net.dir}/backup", f"{net.dir}/h-legal")
-    second = turns(net, "h", "security", "legal", "security")
-    print("a rival, with the shared holder's folder restored:", second.rc, second.last.get("error", "signed"))
-    return got["with no id"] > 700 or second.rc == 0
+
+    def rival(program):
+        shutil.rmtree(f"{net.dir}/h-legal")
+        shutil.copytree(f"{net.dir}/backup", f"{net.dir}/h-legal")
+        need(turns(net, "h", "security").rc == 0, "the other holder should begin")
+        usual, net.bin = net.bin, program
+        second = net.run("holder", "sign", "request.json", "--wallet", "h-legal", "--yes")
+        net.bin = usual
+        return second if second.rc else net.run("holder", "sign", "request.json", "--wallet", "h-security", "--yes")
+
+    need(rival(net.bin).rc == 1, "with no reboot, the restored folder should refuse")
+    # A reboot empties shared memory.
+    rebooted = net.write(
+        "rebooted", f"""#!/bin/sh\nexec unshare --mount sh -c 'mount -t tmpfs none /dev/shm && exec "$@"' sh "{net.bin}" "$@"\n"""
+    )
+    os.chmod(rebooted, 0o755)
+    second = rival(rebooted)
+    print("a rival, with the shared holder's folder restored after a reboot:", second.rc, second.last.get("error", "signed"))
+    return second.rc == 0
 
 
 main(test)
