@@ -2087,7 +2087,8 @@ A payout is now `cancelled` only once its [call-off](decisions/call-offs.md) is 
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `an_offline_folder_that_is_put_back…` (F26) | An expected failure, which signed online and then from another folder. It now puts a real backup back, and passes | The old one did not test its name, and the new one demands more. **Narrower:** no test shows the rival that is still signed after a reboot, or from an unused folder's backup in another place |
+| `an_offline_folder_that_is_put_back…` (F26) | An expected failure, which signed online and then from another folder. It now puts a real backup back, and passes | The old one did not test its name, and the new one demands more. **Narrower:** it avoids an unused folder's backup in another place, which still signs a rival |
+| `f26_old_folder_pays_again.py` | It showed the bug by a half that is now fixed, and so failed. It now empties shared memory first, as a reboot does | Stricter. The same rival must still be signed, and both fixed halves are now controls that must hold |
 | `status_names_a_withholder…` | The liar answers polls, where it was a dead process | **Weaker,** and rightly: the old one demanded that a seat which is down be named ([Z4352](bugs/Z4352-a-liar-frames-an-honest-seat.md)). No test shows a liar that hides so |
 | `a_seat_is_named_only_for…` | A seat with few counts is now named too | As strict. Over `f` must still report it |
 | The expected failures of Z4300, Z4352 and U31 | They pass unchanged | Stricter. What is left of U31 has no test |
