@@ -91,3 +91,7 @@ The loads' records of the two overloaded runs were again too large to fetch, so 
 - **The attack got worse,** from 6 s to 21 in Asia. Validators had room, and gateways did not.
 - **All 33 new keys voted,** 17 to 32 s after the roster opened, which took 2 s. The worst ten seconds had a p99 of 21 s, against an aim of 1. Each successor shared a machine with an honest validator.
 - The lab's own load adds 27 ms to the mean and 87 to the slowest hundredth. Its threads waited for a core as long as they ran.
+
+## With a thinner rules' thread
+
+The question: do the changes to the rules' thread and to flooding links move the two bottlenecks above? And how does the network take a cut, a load from one region, and 15,000 reads a second?
