@@ -92,6 +92,44 @@ The loads' records of the two overloaded runs were again too large to fetch, so 
 - **All 33 new keys voted,** 17 to 32 s after the roster opened, which took 2 s. The worst ten seconds had a p99 of 21 s, against an aim of 1. Each successor shared a machine with an honest validator.
 - The lab's own load adds 27 ms to the mean and 87 to the slowest hundredth. Its threads waited for a core as long as they ran.
 
-## With a thinner rules' thread
+## With a thinner rules' thread: `a536ca7f`
 
 The question: do the changes to the rules' thread and to flooding links move the two bottlenecks above? And how does the network take a cut, a load from one region, and 15,000 reads a second?
+The load from one region was dropped, for lack of time. This was a third cluster, with the shipped defaults. Reads need a quorum again (Z4600), and an order's tap reads again, so those figures of `9e631e92` do not stand.
+
+| Times in ms | 33 dark, 150,000 | 33 dark, 300,000 | 33 attacking, hostile senders | Asia cut off for 8 s |
+|---|---|---|---|---|
+| Seed; seconds | 7302; 70 | 7301; 45 | 7303; 40 | 7304; 35 |
+| **How long:** confirmed, p50; p99 | 283; **524** | 451; **2,261** | 1,884; **18,088** | 647; 11,403 |
+| That p99, over the limit | 2.3 | 10 | 81 | Normal after **14 s** |
+| The best and the worst shard's p99 | 385; 647 | 901; 9,175 | 5,898; 26,214 | |
+| Tap; spendable; read; abandoned, p99 | 1,163; 688; 1,327; 1,098 | 4,653; 2,556; 4,784; 2,589 | 27,263; 18,088; 27,787; 14,418 | 14,549; 12,583; 18,612; 12,976 |
+| The checker | No violation | No violation | **Void:** no ledger compared | No violation |
+| **Phases:** half / 90% / the last | | | | |
+| The least | 93 / 185 / 186 | 93 / 185 / 187 | 98 / 187 / 193 | |
+| Arrived | 59 / 100 / 116 | 73 / 118 / 158 | 130 / 216 / 409 | |
+| Verified | 63 / 104 / 123 | 81 / 126 / 200 | 144 / 237 / 563 | |
+| Locked | 64 / 105 / 127 | 87 / 136 / 269 | 154 / 264 / 727 | |
+| Synced | 66 / 107 / 133 | 89 / 141 / 291 | 157 / 270 / 752 | |
+| The vote is back | 121 / 205 / **231** | 151 / 236 / 379 | 231 / 389 / 968 | |
+| The same, for the slowest 1% | 164 / 255 / **377** | 447 / 657 / 926 | 198 / 398 / 899 | 240 / 378 / 558 |
+| The gateway's queue: mean; slowest 1% | 27; 96 | 97; 1,350 | 1,213; 16,862 | 2,132; 11,985 |
+| **Up to the 90%:** distance; sending; computing; disk; waiting for a thread | 88; 12; 4; 2; 1 | 90; 28; 7; 2; 6 | 93; 99; 12; 4; 12 | |
+| A validator's µs a transfer, and its rules' | 11.9; 2.1 | 9.0; 1.8 | | 11.2; 2.4 |
+| Stolen: the median machine; the worst; the worst second | 5%; 23%; 69% | 8%; 38%; 72% | 12%; 35%; 65% | 4%; 22%; 62% |
+| **Why the last were last** | The way out was 130 ms of the slowest hundredth, and validators 62 | One gateway in the west lost 38% to steal. The other regions' p99 was 901 to 1,671 | Gateways' link threads ran for 110% and waited for 186% | It drained at 260,000 to 320,000 a second |
+
+**15,000 reads a second** (seed 7305) measured the lab, and not the network. The load's four cores were full, with its threads waiting for 429%, and a shard's median was 30 s. Gateways meanwhile gave receipts in a mean of 417 ms. One record was lost, so it was not judged.
+
+## What stands in the way
+
+| Case | The obstacle | The measurement |
+|---|---|---|
+| 150,000, within twice the limit | It is no longer validators' work. Links and gateways are left, and the lab's own load | Of the slowest hundredth's 603 ms, distance is 159, the ways out and back 158, the load and its hop 122, the gateway 104, and validators 62 |
+| The peak | The rules' one thread, on the slowest machine | 72% busy and 10% waiting at 300,000, while the median machine is half idle. Its cost did not fall: 1.8 µs, against about 1.7 |
+| The attack | Gateways' link threads, which still check votes one by one. We first blamed full uplinks, and sent flooding links nothing. That cut the bytes, and p99 stayed over 18 s | The way back was 188 ms at the mean, and 632 in the slowest hundredth |
+| One starved gateway | Its wallets stay with it | Twice, one that lost 38 to 50% gave its region a p99 of 9 to 20 s |
+| The tap | An order reads before it signs, for safety | 1,163 ms, against 549 for a payment that does not |
+
+**Not known:** how much of the gap from 0.2.0's 1,409 ms under attack is these slower machines, and how much is our code. No cluster ran both. That is the next run to make.
+The three clusters took 640 core-hours. Each spent two minutes deriving wallets' keys.

@@ -1,0 +1,11 @@
+# Z4400: Under attack at full size, payments take many seconds
+
+> 2027-01-10, `a536ca7f`. Rank 2. **Open.**
+
+**How it showed.** With 33 attacking and hostile senders, p99 was 18 s. In an earlier run 2,179 payments took over 30 s, which breaks P5. Hostile transfers were still settling 100 s after the load, so no ledgers could be compared.
+
+**The cause,** as far as [it was traced](../runs/where-the-time-goes.md). Gateways' link threads fall behind. That lengthens the round trip, and so the window admits less than the load.
+
+**A likely twin.** Wallets stay with a gateway that has lost a third of its processor, and waited 9 to 20 s there.
+
+**Test.** `scripts/many-machines` with `--set-up hostile`, by hand.
