@@ -127,7 +127,7 @@ The load from one region was dropped, for lack of time. This was a third cluster
 |---|---|---|
 | 150,000, within twice the limit | It is no longer validators' work. Links and gateways are left, and the lab's own load | Of the slowest hundredth's 603 ms, distance is 159, the ways out and back 158, the load and its hop 122, the gateway 104, and validators 62 |
 | The peak | The rules' one thread, on the slowest machine | 72% busy and 10% waiting at 300,000, while the median machine is half idle. Its cost did not fall: 1.8 µs, against about 1.7 |
-| The attack | Gateways' link threads, which still check votes one by one. We first blamed full uplinks, and sent flooding links nothing. That cut the bytes, and p99 stayed over 18 s | The way back was 188 ms at the mean, and 632 in the slowest hundredth |
+| The attack | Gateways' link threads, which still check votes one by one. We first blamed full uplinks, and sent flooding links nothing. The busiest gateway then sent 144 MB/s, not 186, and p99 was still 18 s | The way back was 188 ms at the mean, and 632 in the slowest hundredth |
 | One starved gateway | Its wallets stay with it | Twice, one that lost 38 to 50% gave its region a p99 of 9 to 20 s |
 | The tap | An order reads before it signs, for safety | 1,163 ms, against 549 for a payment that does not |
 
