@@ -133,3 +133,8 @@ The load from one region was dropped, for lack of time. This was a third cluster
 
 **Not known:** how much of the gap from 0.2.0's 1,409 ms under attack is these slower machines, and how much is our code. No cluster ran both. That is the next run to make.
 The three clusters took 640 core-hours. Each spent two minutes deriving wallets' keys.
+
+## The attack, with both builds on one cluster
+
+The question: is the attack's 18 s our code, or those machines? And is it the uplinks of twelve gateways, each of which sends 145 MB/s through a tunnel that one thread carries?
+One machine has no such tunnel, and cannot carry 100 validators at this rate. So one cluster runs 0.2.0 and this build with twelve gateways, and this build with 24. To spare the cluster, the runs are short and have four million wallets.
