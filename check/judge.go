@@ -17,7 +17,7 @@ import (
 	"sync"
 )
 
-// Check is one way to refute a promise. Its name is the promise's id in docs/promises.md, a slash, and a word or two.
+// Check is one way to refute a promise. Its name is the promise's id in check/promises.md, a slash, and a word or two.
 type Check struct {
 	name  string
 	holds func(*Case, Test)

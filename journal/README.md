@@ -249,7 +249,7 @@ These are in order of time.
 
 ## Runs
 
-Each is a record. [Performance](../docs/performance.md) and [the promises](../docs/promises.md) have the latest results.
+Each is a record. [Performance](../docs/performance.md) and [the promises](../check/promises.md) have the latest results.
 
 | Page | What was run |
 |---|---|

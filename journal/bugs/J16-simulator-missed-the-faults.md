@@ -12,7 +12,7 @@ No seed filled a cap or a disk, reported an unread answer, rebooted a machine, o
 
 ## The fix
 
-[The simulator](../../docs/simulator.md) has three new modes, and a build with small caps. They can be combined.
+[The simulator](../../crates/sim/README.md) has three new modes, and a build with small caps. They can be combined.
 
 | Mode | What it adds |
 |---|---|

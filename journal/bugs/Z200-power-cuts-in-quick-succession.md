@@ -14,7 +14,7 @@ Votes that named every voter's incarnation might need only round trips, but woul
 
 ## How it showed
 
-[`scenarios/power-cuts.toml`](../../docs/one-machine.md) passed on `8fbde3f`, where the slowest payment took 6.7 s. On `f595b9b` it **fails: payments waited up to 148 s, and reads 143 s, against a limit of 30.**
+[`scenarios/power-cuts.toml`](../../crates/lab/one-machine.md) passed on `8fbde3f`, where the slowest payment took 6.7 s. On `f595b9b` it **fails: payments waited up to 148 s, and reads 143 s, against a limit of 30.**
 All 396,021 payments were confirmed in the end. P1 to P4, P6, P7, P9 and P10 held, and so did the checker's bounds on 2,969 reads.
 
 Nobody could pay from second 4 to about 37, nor in this stretch, which holds the 148 s. A quorum is seven of ten, and one of the ten lies.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The list of promises](../../docs/promises.md) marks it as W4 and W13. P5 and D41 have no condition, but the design gives its bound only for a load below capacity, and the page on security
+[The list of promises](../../check/promises.md) marks it as W4 and W13. P5 and D41 have no condition, but the design gives its bound only for a load below capacity, and the page on security
 called an attacker with many addresses a limit. An independent reviewer found that neither was among the known issues.
 
 ## The cause

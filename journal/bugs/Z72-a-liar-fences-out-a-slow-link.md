@@ -11,7 +11,7 @@ The rest of this page is from before lineups.
 
 ## How it showed
 
-[The list of promises](../../docs/promises.md) marks it as W4: the design needs batches to arrive within W, and P5 has no such condition. An independent reviewer found that it was not among the known issues, and wrote the test.
+[The list of promises](../../check/promises.md) marks it as W4: the design needs batches to arrive within W, and P5 has no such condition. An independent reviewer found that it was not among the known issues, and wrote the test.
 
 ## The cause
 

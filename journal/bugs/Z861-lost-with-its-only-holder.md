@@ -8,7 +8,7 @@ One run of `every-fault` on `995ceb6b` broke P5 and P6. Two crashed transfers ne
 
 ## The cause
 
-Both transfers were due in the second before validator 7's disk was damaged. We take it that no other honest validator had locked them, and [P6](../../docs/promises.md) then asks that they be sent again.
+Both transfers were due in the second before validator 7's disk was damaged. We take it that no other honest validator had locked them, and [P6](../../check/promises.md) then asks that they be sent again.
 That run did not record their holders, so this is not shown. A scenario's loads are told of no faults, so they never sent such a transfer again.
 
 ## The fix

@@ -64,7 +64,7 @@ Served in order, that backlog would have held nobody for much over 20 s. But pay
 A gateway queues fairly among clients, and it numbered each address with a secret key of its own. So one address was a different client at each gateway, and had several lines at the home to which they all pass a sender's transfers.
 That does no harm while a copy finds its original in the queue. But once the first gateway is full and refuses the original, the copy at the second starts a short line, which gets as much service as the long one.
 
-No run on one machine had shown this, since every loopback connection is a client of its own. We reproduced it with no attacker, with [the steps for many machines](../../docs/lab.md#on-many-machines) and four loads in network namespaces, each with an address.
+No run on one machine had shown this, since every loopback connection is a client of its own. We reproduced it with no attacker, with [the steps for many machines](../../crates/lab/README.md#on-many-machines) and four loads in network namespaces, each with an address.
 Seven validators, two of them dark, shared two cores behind four gateways. They were offered 58,000 transfers a second for 40 s. `8535b35` gives an address one number everywhere. The builds ran alternately, three times each.
 
 | | `2efc42b` | `8535b35` |

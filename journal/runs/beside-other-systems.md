@@ -33,7 +33,7 @@ The other two took transfers of 144 bytes. As a control, each was sent 30 forged
 ## The runs
 
 The machine was one virtual Intel Xeon with AVX-512 IFMA. The nodes and the load shared 16 cores, on loopback, so this says nothing of wide-area latency.
-The load was open-loop, with 4 million wallets and [the lab's bursts](../../docs/lab.md#the-load). Each run lasted 20 s, and the systems took turns.
+The load was open-loop, with 4 million wallets and [the lab's bursts](../../crates/lab/README.md#the-load). Each run lasted 20 s, and the systems took turns.
 
 The rate is the highest at which p99 was within a second in three runs of three, but for the one run in bold. The rates that we tried were 10 to 40% apart, so these limits
 are coarse, and CometBFT's true limit is about 15% higher. The cost is the median validator's processor time for each transfer. Lantern Pay's gateways took 14 to 16 µs more, in all.

@@ -45,7 +45,7 @@ The smaller runs were all of `050c2d30`:
 
 ## The promises, and a verdict on each
 
-The ids are those of [the list](../../docs/promises.md). "Held" means that no record refutes it.
+The ids are those of [the list](../../check/promises.md). "Held" means that no record refutes it.
 
 | Promise | Ids | Verdict |
 |---|---|---|

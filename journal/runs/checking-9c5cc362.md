@@ -32,7 +32,7 @@ In the two that were stopped, it found only J21. A first start of 43305 ended at
 
 ## The promises, and a verdict on each
 
-The ids are those of [the list](../../docs/promises.md). "Held" means that no record refutes it.
+The ids are those of [the list](../../check/promises.md). "Held" means that no record refutes it.
 
 | Promise | Ids | Verdict |
 |---|---|---|

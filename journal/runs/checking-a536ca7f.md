@@ -47,7 +47,7 @@ It verified compact proofs already: three reads in four ask for one. It never sa
 
 ## The promises, and a verdict on each
 
-The ids are those of [the list](../../docs/promises.md). "Held" means that no record refutes it.
+The ids are those of [the list](../../check/promises.md). "Held" means that no record refutes it.
 
 | Promise | Ids | Verdict |
 |---|---|---|

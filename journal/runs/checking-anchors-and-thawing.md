@@ -2,7 +2,7 @@
 
 > 2027-01-08, `f3792ddb`. **A record.**
 
-A model that wrote none of the product extended [the outside check](../../check/README.md) to [the new promises](../../docs/promises.md), and ran it.
+A model that wrote none of the product extended [the outside check](../../check/README.md) to [the new promises](../../check/promises.md), and ran it.
 It worked from the documents, and from the authors' notes on the read of a lane, which the protocol's page did not have yet. It read none of the Rust.
 
 These are debug builds, up to three runs at a time on seven cores, of a 32-core machine that was compiling throughout. "Load" is the machine's load average as the run began, and "Stalls" is the check's own count.

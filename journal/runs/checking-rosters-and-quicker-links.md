@@ -2,7 +2,7 @@
 
 > 2027-01-08, `f5c17e28`. **A record.**
 
-A model that wrote none of the product listed [the new promises](../../docs/promises.md), gave [the outside check](../../check/README.md) three more acts, and ran it.
+A model that wrote none of the product listed [the new promises](../../check/promises.md), gave [the outside check](../../check/README.md) three more acts, and ran it.
 It read the Rust to trace failures, to judge tests, and for what `lantern roster status --json` prints.
 
 **Of five whole timetables, three passed and two failed.** Both failures were of `1b4869da`. The three runs of `f5c17e28` passed, but did not include the two seeds that had failed.

@@ -2,7 +2,7 @@
 
 > 2027-01-10, `bea2f6a2`. **A record.**
 
-A model that wrote none of them read these proofs against the brief, [the promises](../../docs/promises.md) and the code. It ran nothing, so the verdicts are model-labelled, and the cures are sketches.
+A model that wrote none of them read these proofs against the brief, [the promises](../../check/promises.md) and the code. It ran nothing, so the verdicts are model-labelled, and the cures are sketches.
 
 It assumed what [the last readers](checking-the-proofs.md) did: `3f + 1` validators, one round of votes, a final certificate, and that a right answer comes before time. It also took the places that an operator gives as given: no anchor, an anchor of one row, or a log in files.
 **A part is refused if some design always mends it,** and not if a design could only make it rarer. Every argument's steps are valid, but for one sentence each in V1a and U7.

@@ -2,7 +2,7 @@
 
 > 2027-01-08, `91427587`. **A record.**
 
-A model that wrote none of the product added D137 to D157 to [the promises](../../docs/promises.md), gave [the outside check](../../check/README.md#a-till-a-backend-and-reloads) nine more checks, and ran it.
+A model that wrote none of the product added D137 to D157 to [the promises](../../check/promises.md), gave [the outside check](../../check/README.md#a-till-a-backend-and-reloads) nine more checks, and ran it.
 D158 to D167 are older promises that had no id. It read the Rust only to trace a failure and to [judge tests](../replaced-tests.md#the-speed-work-and-feeds-for-many-accounts).
 
 **All four runs of `91427587` passed, and so did two with [dated shares](../bugs/Z668-shares-outlive-their-disks.md).** Of four whole timetables on `ca4a74db`, one failed, by leaving three checks untested. No run spent money twice, or lost a payment.

@@ -4,7 +4,7 @@
 > queue](../decisions/one-queue.md) replaced.
 
 These are the checks of the promises on real processes, up to `260a6af`, in order of time. Each was reported by an examiner who had written none of the system.
-[The promises](../../docs/promises.md) gives the result for the code that ships.
+[The promises](../../check/promises.md) gives the result for the code that ships.
 
 **At full size the check has failed three times: P5 was broken.** In [the eighth run](#the-eighth-run-full-size-and-it-failed-after-the-split), of `feafd80`, the network kept up
 for 500 seconds of faults. Then the committee was split for 8 seconds, and the backlog grew until the load ended. 2.8 million payments took over 30 s, or were never
@@ -24,7 +24,7 @@ validator was given too small a budget, and stopped as documented. The raw resul
 
 ## The clients
 
-Three shards of [the lab's load](../../docs/lab.md#the-load) pay, read, abandon, equivocate, withhold and overdraw. The checker reads
+Three shards of [the lab's load](../../crates/lab/README.md#the-load) pay, read, abandon, equivocate, withhold and overdraw. The checker reads
 all that they send and get back, and then compares every honest validator's ledger with that record.
 
 The load is told of no fault that comes from outside, and it never asks a validator anything because it has just come
@@ -56,7 +56,7 @@ The subscribers have had no such control. `crates/checker/tests` breaks each pro
 
 ## The first run: a timetable of faults
 
-There were 20 validators, so `f` was 6. One signed everything, and one told each [lie](../../docs/simulator.md#who-cheats) in turn.
+There were 20 validators, so `f` was 6. One signed everything, and one told each [lie](../../crates/sim/README.md#who-cheats) in turn.
 There were three gateways and 4 million wallets. For 600 seconds the load offered 30,000 transfers a second, 1% of them
 abandoned, with 300 reads and 12 cheats a second. One shard marked its resends as copies. Each disk budget was 1,400 MiB.
 At most six validators were lying or being hurt at once.
@@ -554,13 +554,13 @@ leaves just before its sync. The simulator covers that.
 
 ## To repeat it
 
-The tenth run is [one command](../../docs/lab.md#scenarios), which exits with 0 if every promise held. The second line is the experiment that broke P5, and the third is the second of the three runs with one queue.
+The tenth run is [one command](../../crates/lab/README.md#scenarios), which exits with 0 if every promise held. The second line is the experiment that broke P5, and the third is the second of the three runs with one queue.
 
     lantern-lab scenario scenarios/twenty-validators.toml --cache cache --out run
     lantern-lab scenario scenarios/split.toml --cache cache --out run-split
     lantern-lab scenario scenarios/every-fault.toml --cache cache --out run-every-fault
 
-For the earlier runs, follow [the lab's steps](../../docs/lab.md#on-many-machines). In the first run each "machine" was a loopback address with a folder of its
+For the earlier runs, follow [the lab's steps](../../crates/lab/README.md#on-many-machines). In the first run each "machine" was a loopback address with a folder of its
 own: `v0` to `v9` with two validators each, and `g0` to `g2`. `$ME` is its name, and `$T` is a time some seconds ahead.
 
     # everywhere

@@ -148,5 +148,5 @@ The first two and `freeze` leave no quorum for 8 s. Earlier, on an overloaded ma
 
 ## The faults of whole machines
 
-[`machine-faults`](../../docs/one-machine.md) ran once, on `9ac1d19`, and passed. All ten faults were witnessed, all 89,091 payments were confirmed, and the slowest took 8.6 s. Both validators that lost power doubted their disks,
+[`machine-faults`](../../crates/lab/one-machine.md) ran once, on `9ac1d19`, and passed. All ten faults were witnessed, all 89,091 payments were confirmed, and the slowest took 8.6 s. Both validators that lost power doubted their disks,
 and voted again 14 s after they started. The logs hold no panic. The other three scenarios for one machine were not run.

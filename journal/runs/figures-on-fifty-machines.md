@@ -97,7 +97,7 @@ Beyond the target, we set ourselves these aims:
 
 ### The floor, and the cost
 
-The *floor* is what the machines can do with no protocol at all: [the same bytes](../../docs/lab.md#the-floor), sent to the same machines, synced and acknowledged. It was measured just before the first run, with 33 absent, and its p99 was 315 ms.
+The *floor* is what the machines can do with no protocol at all: [the same bytes](../../crates/lab/README.md#the-floor), sent to the same machines, synced and acknowledged. It was measured just before the first run, with 33 absent, and its p99 was 315 ms.
 
 | Over three runs | 33 dark | 33 attacking |
 |---|---|---|
@@ -124,7 +124,7 @@ Attackers hardly add to the time within validators. They delay messages on the n
 | Faults | Seconds | Commit | p50, ms | p99, ms |
 |---|---|---|---|---|
 | 33 attacking | 30 | `5cb9da2` | 438 | **2,884** |
-| The same, with 2,000 [hostile senders](../../docs/lab.md#floods-and-surges) a second | 40 | `5cb9da2` | 4,784 | **18,350** |
+| The same, with 2,000 [hostile senders](../../crates/lab/README.md#floods-and-surges) a second | 40 | `5cb9da2` | 4,784 | **18,350** |
 | The same again | 40 | `2efc42b` | 10,093 | **31,195** |
 
 **The last two runs broke P5.** In the last, every payment was confirmed in the end, but about 70,000 of two million took over 30 s, and the slowest took 42 s. There were [two causes](../incidents/thirty-three-attackers.md#the-run-again):

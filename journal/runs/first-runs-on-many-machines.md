@@ -18,7 +18,7 @@ faults, held a p99 of 582 ms for 500 s. Then the committee was split for 8 s. Af
 
 This page has the runs on many machines, and the comparison with the first version.
 [Another](runs-on-one-machine.md) has those on one machine: smaller committees, cost, restarts, floods and merchants.
-[The lab's guide](../../docs/lab.md) explains the load and each figure.
+[The lab's guide](../../crates/lab/README.md) explains the load and each figure.
 
 ## At full size
 
@@ -110,7 +110,7 @@ They were spread evenly over four regions, with these round trips added, in mill
 | west | | 140 | 110 |
 | europe | | | 220 |
 
-The steps are those of [the lab's guide](../../docs/lab.md#on-many-machines), with a new seed for each run:
+The steps are those of [the lab's guide](../../crates/lab/README.md#on-many-machines), with a new seed for each run:
 
     lantern-lab prepare --validators 100 --wallets 40000000 --disk-budget-mib 10000 [--faulty 33:lying] ...
     lantern-lab load --shards 12 --rate 150000 --seconds 790 --crash-rate 0.01 ...

@@ -9,7 +9,7 @@ a second of being due. A payment is confirmed when the load has verified its rec
 not run them at full size.
 
 This page has the runs on many machines, all of commit `bdb5f46`. [Another](runs-on-one-machine.md) has those on one machine, and what a transfer costs.
-[The lab's guide](../../docs/lab.md#on-many-machines) has the commands, and defines each figure. Every run's figures are in [results/many-machines.jsonl](../../docs/results/many-machines.jsonl).
+[The lab's guide](../../crates/lab/README.md#on-many-machines) has the commands, and defines each figure. Every run's figures are in [results/many-machines.jsonl](../../docs/results/many-machines.jsonl).
 The journal has [the runs that led here](half-a-second.md), and [those of older code](first-runs-on-many-machines.md).
 
 ## At full size

@@ -2,11 +2,11 @@
 
 > 2027-01-08, `f3792ddb`. **A record.**
 
-These stood in [the page of promises](../../docs/promises.md). "Latest" and "present" mean that commit.
+These stood in [the page of promises](../../check/promises.md). "Latest" and "present" mean that commit.
 
 ## The checks
 
-A check runs real processes under load while nodes fail. It records what every client sends and gets back, and holds that record to each promise. [The manual](../../docs/promises.md#how-the-check-works) says how.
+A check runs real processes under load while nodes fail. It records what every client sends and gets back, and holds that record to each promise. [The manual](../../check/promises.md#how-the-check-works) says how.
 
 **The latest check is [28 runs on one machine](checking-anchors-and-thawing.md), of debug builds up to `f3792ddb`.** They include anchors, reboots, thawing, a send log in a table and a vault.
 Two are controls, which take a machine or its memory back with no anchor, and spend money twice as [stated](../../docs/security.md#old-and-lost-disks). No other found money spent twice, or a payment reversed.
@@ -61,7 +61,7 @@ This is how often each promise was put to the test.
 
 Three more runs at full size had 33 validators attacking, and three had 33 that never answered. None broke a promise. [Performance](../../docs/performance.md) has their times.
 
-**These runs did not include** [the lab's floods](../../docs/lab.md#floods-and-surges), or many hostile senders in league with 33 attackers. We ran that last ourselves, on `2efc42b` at third size, and **[it broke P5](../incidents/thirty-three-attackers.md#the-run-again).**
+**These runs did not include** [the lab's floods](../../crates/lab/README.md#floods-and-surges), or many hostile senders in league with 33 attackers. We ran that last ourselves, on `2efc42b` at third size, and **[it broke P5](../incidents/thirty-three-attackers.md#the-run-again).**
 The indexer and the merchant service did not run at full size. The treasury met no Byzantine validator, and was not checked on the last code.
 
 The raw results are in [results/promises.jsonl](../../docs/results/promises.jsonl). The journal has [these runs and their rehearsals](the-last-check.md), and [every earlier check](checks-of-the-promises.md), the failed ones too.

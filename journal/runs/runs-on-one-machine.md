@@ -6,7 +6,7 @@
 These runs are of real processes on loopback, with real signatures and `fsync`. There is no distance between the nodes, so the
 latencies show queues and disks, and not a wide-area network. Every run is a line of
 [results/one-machine.jsonl](../../docs/results/one-machine.jsonl), the failed and abandoned ones too, with its command, commit and cores.
-[The lab's guide](../../docs/lab.md) explains the commands and the figures.
+[The lab's guide](../../crates/lab/README.md) explains the commands and the figures.
 
 The machine has 32 virtual cores of an AMD EPYC with AVX-512 IFMA, 125 GiB of memory and one virtual disk. It was shared with
 builds and tests, and two of these runs usually went on side by side. Each was pinned, with its load and its checker, to the cores

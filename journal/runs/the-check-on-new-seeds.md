@@ -2,7 +2,7 @@
 
 > 2027-01-03, `15a0a121`. **A record.**
 
-An independent reviewer, who wrote none of the code, ran [the outside check](../../check/README.md) again against [the list of promises](../../docs/promises.md). The check was unchanged since [its last runs](checking-every-promise-again.md#on-dce7b7c).
+An independent reviewer, who wrote none of the code, ran [the outside check](../../check/README.md) again against [the list of promises](../../check/promises.md). The check was unchanged since [its last runs](checking-every-promise-again.md#on-dce7b7c).
 These are release builds, two runs at a time, each on five cores that were set aside for it. The rest of the machine was busy, but no run had a stall.
 
 There were two series. The first comes first, and [the second](#after-the-last-fixes) is of the last fixes.

@@ -2,7 +2,7 @@
 
 > 2027-01-02, `2efc42b`. **A record.**
 
-This page has every run made for the last check of [the promises](../../docs/promises.md), the failed and lost ones too. The examiner wrote none of the system.
+This page has every run made for the last check of [the promises](../../check/promises.md), the failed and lost ones too. The examiner wrote none of the system.
 It follows [the earlier checks](checks-of-the-promises.md), three of which failed at full size.
 
 ## The review of the scenario
@@ -14,7 +14,7 @@ They demanded five things.
 | Demand | What was done |
 |---|---|
 | The load's reads had no limit, so a run with none answered could pass. | Both scenarios limit `read_ms.max` to 30 s. |
-| `merge` takes the faults of whole machines, and the round trips, on trust. | [A witness on each machine](../../docs/promises.md#did-the-faults-happen) must have seen each one. |
+| `merge` takes the faults of whole machines, and the round trips, on trust. | [A witness on each machine](../../check/promises.md#did-the-faults-happen) must have seen each one. |
 | A summary of an earlier run, a failed `merge` or another build could go unnoticed. | Each run begins with empty folders. The verdict needs exit code 0 from `merge` and from every client, and the same build on every machine. |
 | Only `isolate` was timed as it caught up. | So is `unheard`, and every honest validator after a `split`. |
 | A comment said that at most 26 validators are faulty. | It now says that 32 to 34 are down or lying at second 450. |

@@ -49,7 +49,7 @@ pub struct FloorSummary {
     senders: Vec<sender::Measured>,
 }
 
-/// The figures of a floor. `docs/lab.md` defines each.
+/// The figures of a floor. `crates/lab/README.md` defines each.
 #[derive(Debug, Serialize)]
 pub struct Figures {
     receivers: usize,

@@ -2,7 +2,7 @@
 //!
 //! A run has four parts: [`traffic`] is played by a [`load`] against a [`testnet`], while [`faults`] are
 //! injected. Its [`report`] ends with the checker's verdict, and the lab exits non-zero if a promise was
-//! broken. `docs/lab.md` describes the commands.
+//! broken. `crates/lab/README.md` describes the commands.
 
 mod commands;
 mod examine;

@@ -31,7 +31,7 @@ use std::collections::BTreeMap;
 /// A receipt that comes within this time is still of use at a till.
 const TIMELY: Micros = 2 * SECOND;
 
-/// The figures of a run. `docs/lab.md` defines each. One that is infinite or absent is `null`.
+/// The figures of a run. `crates/lab/README.md` defines each. One that is infinite or absent is `null`.
 #[derive(Debug, Serialize)]
 pub struct Figures {
     offered: u64,

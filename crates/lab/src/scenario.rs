@@ -1,5 +1,5 @@
 //! A scenario: a network, a load, wide-area delays, a timetable of faults and the limits that must hold, as one
-//! TOML file. `docs/lab.md` describes the format, and `scenarios/` has examples.
+//! TOML file. `crates/lab/README.md` describes the format, and `scenarios/` has examples.
 //!
 //! The tables `network` and `load` hold the lab's own command-line options, and are handed to the same parser.
 //! So a scenario can say whatever `bench` can, and the two cannot drift apart.
