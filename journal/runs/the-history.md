@@ -114,3 +114,19 @@ Once each, on a machine with a load of 60 or more. Outside testing's cases ran a
 | ClickHouse, twice | One liar | 7 and 10 | 0 | 0 |
 
 In those last two runs on ClickHouse, the first proof after the kill came 16 s after the indexer was following again. Proofs had come about every 5 s before. That was not traced.
+
+## Earlier runs under load
+
+These are all the runs of [`lantern-lab history`](../../crates/lab/README.md#the-history) that lasted over a minute. Each had four validators, of which one lied, and killed the
+indexer once. Everything ran on one shared machine, with one disk, and ClickHouse was one server, of version 18.16, which is no longer accepted. No run had a transfer missing or repeated.
+
+| Database | Load | Wallets | Cores | Found, p99 | First page, p99 | The busiest account's | With receipts | Recovery | Commit |
+|---|---|---|---|---|---|---|---|---|---|
+| ClickHouse | 150,000/s for 300 s | 4M | 20 | 1.3 s | 48 ms | 44 ms | 141 ms | 14 s | `12302fb` |
+| ClickHouse | 150,000/s for 130 s | 40M | 20 | 1.8 s | 61 ms | 61 ms | 85 ms | 27 s | `12302fb` |
+| SQLite | 15,000/s for 150 s | 4M | 8 | 1.3 s | 7 ms | 8 ms | 22 ms | 4 s | `2ebbb88` |
+| SQLite | 15,000/s for 300 s | 4M | Shared with builds, and overloaded | **17.8 s** | 93 ms | 91 ms | 197 ms | 23 s | `12302fb` |
+
+"Found" counts from a payment's receipt, and leaves out the recovery, which is from the kill until the indexer had caught up. In the first run the
+indexer used half a core and 860 MiB, and ClickHouse used 0.8 of a core. These histories were minutes long, and fitted in memory. A search of one that
+is months long, on cold disks, has not been measured. Nor has following a hundred live validators.
