@@ -65,7 +65,7 @@ pub fn datagrams(bytes: &[u8]) {
     assert_eq!(share.held(), 0);
 }
 
-/// Coding begins, a short frame and a mended one arrive, and one of ours is repaired. The heads follow `docs/protocol.md`.
+/// Coding begins, a short frame and a mended one arrive, and one of ours is repaired. The heads follow `crates/net/README.md`.
 pub fn seeds() -> Vec<Vec<u8>> {
     let report = |serial, newest: u64, short: u64| {
         let (echo, flags, held) = (

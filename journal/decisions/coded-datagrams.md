@@ -9,7 +9,7 @@ A trial had shown that QUIC datagrams with parity remove that wait. Its congesti
 
 ## The choice
 
-Urgent frames go in UDP with Reed-Solomon parity, while a path loses packets and is not congested. [The protocol](../../docs/protocol.md#datagrams) has the format, and [`coding`](../../crates/net/src/coding/mod.rs) the rules.
+Urgent frames go in UDP with Reed-Solomon parity, while a path loses packets and is not congested. [The protocol](../../crates/net/README.md#datagrams) has the format, and [`coding`](../../crates/net/src/coding/mod.rs) the rules.
 
 - **No QUIC.** We would have used neither its streams nor its congestion control, and its handshake would have needed a defence of its own. The keys are exported from the link's TLS session, so a
   stranger gets no answer, and a clean link opens no socket. The price is that the sealing of packets is our code. The QUIC form was not built.

@@ -1,6 +1,6 @@
 //! Shorthand: a batch's transfers in few bytes, for links and for the log. Logs hold this layout, so it never changes.
 //!
-//! Each item begins with a byte of flags, which say how its fields are written. `docs/protocol.md` spells them out. An
+//! Each item begins with a byte of flags, which say how its fields are written. `crates/net/README.md` spells them out. An
 //! address may be left as its *prefix*, and a stretch of a run as a [`Repeat`] of an earlier batch. Whoever reads must then
 //! fill those in. Nothing here is trusted: the header's root shows whether the result is the batch that was meant.
 
