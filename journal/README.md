@@ -57,6 +57,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Reloading, switchovers and dead addresses](decisions/ordinary-production.md) | SIGHUP takes all or nothing, every address is raced, and two primaries are both refused. | Holds |
 | [A safety core that can be audited](decisions/safety-core.md) | One crate for all that could lose money, with a gate that the compiler enforces. | Holds |
 | [The field's words, outside the safety core](decisions/plain-words.md) | Which names changed, so that older pages can be read, and which stayed. | Holds |
+| [A shorter manual](decisions/a-shorter-manual.md) | Each fact has one page, and detail that the code gives is left to the code. | Holds |
 | [Persist before sending, in one place](decisions/one-sync-gate.md) | Every message waits for the log to be synced, and an empty log means recovery. | Holds |
 | [Recovery without timers](decisions/recovery-without-timers.md) | A count ends a doubt, and no wait does. A mass reboot beside many dark validators then needs anchors or an operator. | Holds |
 | [Anchoring the log's head in PostgreSQL](decisions/anchors.md) | A row on another machine confirms the log before a vote leaves, so copies are noticed and a reboot is a restart. | Holds |
