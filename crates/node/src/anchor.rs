@@ -7,14 +7,8 @@
 //! its disk for long enough to have been replaced, turns its callers away.
 
 use crate::{
-    Error,
-    database::{Database, Problem},
-    disk::Storage,
-    fair::Lane,
-    hub::{Hub, Work, spawn},
-    pruning::sync_at_start,
-    trouble::Trouble,
-    writer,
+    Error, Problem, database::Database, disk::Storage, fair::Lane, hub::Hub,
+    pruning::sync_at_start, system::spawn, trouble::Trouble, work::Work, writer,
 };
 use lantern_store::Log;
 use lantern_validator_rules::{

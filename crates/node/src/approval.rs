@@ -1,10 +1,7 @@
 //! The draft that the operator approves. It is a file in the store's folder, so only whoever may write there can approve,
 //! and the admin port still only reads.
 
-use crate::{
-    Config, Error,
-    hub::{Hub, halt},
-};
+use crate::{Config, Error, hub::Hub, system::halt};
 use lantern_net::{FileError, read_json_if_there, write_json};
 use lantern_protocol::{Roster, Verified, Verify as _};
 use std::{fs, io::ErrorKind, path::PathBuf, sync::Weak, time::Duration};

@@ -16,6 +16,7 @@ use crate::Config;
 use lantern_net::{Budget, Counts, Identity, Share, Shares};
 use lantern_protocol::{Network, ValidatorId, wire::MAX_FRAME};
 use lantern_validator_rules::Source;
+use std::sync::Arc;
 
 const MIB: usize = 1 << 20;
 
@@ -62,6 +63,7 @@ pub(crate) struct Budgets {
     strangers: Class,
     gateways_shares: Vec<Share>,
     peers_shares: Vec<Share>,
+    network: Arc<Network>,
 }
 
 impl Class {
@@ -84,7 +86,7 @@ impl Class {
 }
 
 impl Budgets {
-    pub fn new(config: &Config, network: &Network) -> Self {
+    pub fn new(config: &Config, network: Arc<Network>) -> Self {
         let gateways = config.gateways.len();
         let gateway_traffic =
             (GATEWAYS_TRAFFIC / gateways.max(1)).clamp(LEAST_TRAFFIC, MOST_TRAFFIC);
@@ -101,6 +103,7 @@ impl Budgets {
             },
             gateways_shares: (0..gateways).map(|_| shares.for_gateway()).collect(),
             peers_shares: network.validators().map(|_| shares.for_peer()).collect(),
+            network,
         }
     }
 
@@ -135,10 +138,10 @@ impl Budgets {
     }
 
     /// Who pays for a relayed message by `author`, if there is such a validator.
-    pub fn author(&self, network: &Network, author: ValidatorId) -> Option<Payer> {
+    pub fn author(&self, author: ValidatorId) -> Option<Payer> {
         Some(
             self.relayed
-                .payer(Identity::key(*network.committee().key(author)?)),
+                .payer(Identity::key(*self.network.committee().key(author)?)),
         )
     }
 

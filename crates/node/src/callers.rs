@@ -2,18 +2,16 @@
 
 use crate::{
     answers::{Answers, Priority, Room},
-    budgets::Payer,
-    fair::{Class, Lane},
-    hub::Hub,
-    jobs::Lookup,
+    budgets::{Budgets, Payer},
+    fair::{Class, FairQueue, Lane},
     timings::Timings,
 };
-use lantern_net::{Frame, Identity};
+use lantern_net::{Frame, Grant, Identity};
 use lantern_protocol::{
     ValidatorId,
     wire::{Reply, ReplyFrame, Request},
 };
-use lantern_validator_rules::{Caller, Connection, Input, Source};
+use lantern_validator_rules::{Caller, Connection, Input, Job, Source};
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -38,7 +36,7 @@ pub(crate) struct Connected {
 impl Connected {
     /// It is open for as long as the receiver of its lookups lives.
     pub fn new(
-        hub: &Hub,
+        budgets: &Budgets,
         caller: Caller,
         identity: Identity,
     ) -> (Arc<Self>, UnboundedReceiver<Lookup>) {
@@ -55,7 +53,7 @@ impl Connected {
                 source,
                 connection: caller.connection,
             },
-            payer: hub.budgets.payer(caller.source, identity),
+            payer: budgets.payer(caller.source, identity),
             answers: Answers::new(class == Class::Gateway),
             timings: (class == Class::Gateway).then(Timings::new),
             lookups,
@@ -74,8 +72,8 @@ impl Connected {
     /// send a flood through every gateway, and their batches would wait behind it. Any other relay
     /// is charged itself, in a lane beside its own requests, since it could be replaying an honest
     /// validator's messages to use up that validator's share.
-    pub fn bill_for_relayed(&self, hub: &Hub, author: ValidatorId) -> (Lane, Payer) {
-        match hub.budgets.author(&hub.network, author) {
+    pub fn bill_for_relayed(&self, budgets: &Budgets, author: ValidatorId) -> (Lane, Payer) {
+        match budgets.author(author) {
             Some(payer) if self.lane.class == Class::Gateway => (
                 Lane {
                     class: Class::Peer,
@@ -99,7 +97,7 @@ impl Connected {
     /// With no such reservation it is charged now, and cannot wait, since its memory exists
     /// already. An urgent answer is short, and is always queued. A bulk one can be a thousand times
     /// as long as its request, so it is dropped if its payer is far over its share.
-    pub fn answer(&self, hub: &Hub, answer: &ReplyFrame, room: Option<Room>) {
+    pub fn answer(&self, budgets: &Budgets, answer: &ReplyFrame, room: Option<Room>) {
         let report = self
             .timings
             .as_ref()
@@ -117,7 +115,7 @@ impl Connected {
         let Payer {
             identity, traffic, ..
         } = match &answer.reply {
-            Reply::Relayed(relayed) => &self.bill_for_relayed(hub, relayed.statement.to).1,
+            Reply::Relayed(relayed) => &self.bill_for_relayed(budgets, relayed.statement.to).1,
             _ => &self.payer,
         };
         let grant = match priority {
@@ -129,6 +127,23 @@ impl Connected {
                 .push(priority, frame, Room { grant, _turn: None });
         }
     }
+}
+
+/// A lookup, on its way from the rules to a thread.
+pub(crate) struct Lookup {
+    pub job: Job,
+    pub lane: Lane,
+    pub payer: Payer,
+    /// The room that the job itself takes.
+    pub _grant: Grant,
+    pub queue: Arc<FairQueue<Ready>>,
+}
+
+/// A lookup that has room for its answer.
+pub(crate) struct Ready {
+    pub lookup: Lookup,
+    pub room: Room,
+    pub connected: Arc<Connected>,
 }
 
 /// The open connections.

@@ -221,3 +221,23 @@ fn by_default_a_validator_checks_every_signature_itself() {
     assert_eq!(config.signatures, Backend::Fast);
     assert!(!config.takes_vouches_from(0));
 }
+
+/// The settings that SIGHUP may change. Read them from `Hub::live`, since `Hub::config` has those of the start.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Live {
+    /// The disk budget in bytes. An archive ignores it.
+    pub budget: u64,
+    pub defences: Defences,
+}
+
+impl Live {
+    pub fn of(config: &Config) -> Self {
+        Self {
+            budget: u64::from(config.disk_budget_mib.get()) << 20,
+            defences: Defences {
+                deliveries_per_s: config.deliveries_per_s,
+                shunned: config.shun.clone(),
+            },
+        }
+    }
+}

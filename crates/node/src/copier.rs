@@ -11,16 +11,16 @@ mod progress;
 pub(crate) use progress::Progress;
 
 use crate::{
-    Config, Error,
+    destination::{Destination, MARKER, PATIENCE},
     disk::{Storage, or_halt},
-    hub::{halt, spawn},
     metrics::VaultMetrics,
+    system::{halt, spawn},
 };
 use lantern_net::replace_file;
-use lantern_protocol::{Certificate, Millis, Network, ValidatorId, decode};
-use lantern_store::{Error as StoreError, Store};
+use lantern_protocol::{Certificate, Millis, decode};
+use lantern_store::Error as StoreError;
 use lantern_validator_rules::{Disk as _, LogIndex, Record, Snapshot, read_entry_unless};
-use lantern_vault::{Access, Packer, Parcel, Vault, VaultError};
+use lantern_vault::{Packer, Parcel, VaultError};
 use std::{
     convert::Infallible,
     fs,
@@ -40,59 +40,8 @@ const POLL: Duration = Duration::from_millis(20);
 /// How long it waits after a failure.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// A write that takes this long counts as failing. It is still waited for, since each new one would hang another thread.
-const PATIENCE: Duration = Duration::from_secs(10);
-
-/// The file in the store that names the vault that has had a parcel, or is empty if none has.
-const MARKER: &str = "copied-to";
-
-/// What that says if any vault may have had one: from a build that kept no such file, or from a store that this one replaces.
+/// What the [`MARKER`] says if any vault may have had one: from a build that kept no such file, or from a store that this one replaces.
 const ANY_VAULT: &str = "?";
-
-/// The vault that a validator copies to.
-#[derive(Clone)]
-pub(crate) struct Destination {
-    vault: Vault,
-    me: ValidatorId,
-}
-
-impl Destination {
-    /// The one that `config` names, if any. This fails for wrong settings, but not for a vault that is away.
-    pub fn of(config: &Config, network: &Network, me: ValidatorId) -> Result<Option<Self>, Error> {
-        let open = |address| Vault::open(address, network.id(), Access::Write);
-        let vault = config.vault().map(open).transpose()?;
-        Ok(vault.map(|vault| Self { vault, me }))
-    }
-
-    /// A folder that this store has never copied to must be there. Otherwise a slip in the settings would show only when the
-    /// first segment closes, which can take days. A test network is only warned.
-    pub async fn check_is_there(config: &Config, network: &Network) -> Result<(), Error> {
-        let Some(vault) = config.vault().cloned() else {
-            return Ok(());
-        };
-        let known = fs::read_to_string(config.store.join(MARKER)).ok();
-        // A volume that hangs is there.
-        let look = tokio::task::spawn_blocking(move || vault.check_is_there(known.as_deref()));
-        match timeout(PATIENCE, look).await {
-            Ok(Ok(Err(error))) if network.genesis().test => tracing::warn!("{error}"),
-            Ok(Ok(found)) => found?,
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// A store of `619b9194` does not say where it copied to, so a new folder looks like one that is not mounted. The operator
-    /// who upgrades it must settle that at once. Otherwise votes would stop much later, perhaps at many validators together.
-    pub async fn check_at_upgrade(&self, config: &Config, store: &Store) -> Result<(), Error> {
-        let has_copied = store.bookmark()?.is_some_and(|needs| needs.end > 0);
-        if has_copied && !config.store.join(MARKER).exists() {
-            timeout(PATIENCE, self.vault.check_is_mounted())
-                .await
-                .unwrap_or(Ok(()))?;
-        }
-        Ok(())
-    }
-}
 
 pub(crate) struct Copier {
     stop: oneshot::Sender<()>,

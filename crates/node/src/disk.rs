@@ -1,7 +1,7 @@
 //! The store, as the rules see it. A disk that fails stops the process: after a failed sync, nobody knows
 //! what it holds. One that is full is waited for.
 
-use crate::hub::{Hub, halt};
+use crate::{hub::Hub, system::halt};
 use lantern_protocol::{Digest, encode};
 use lantern_store::{Error, LogReader, Store};
 use lantern_validator_rules::{Disk, Snapshot, Threads};

@@ -6,13 +6,14 @@
 //! Under version 2 of the rules a key is tied to no anchor, and only setting up and looking are left.
 
 use crate::{
-    Config, Error,
-    database::{Database, Problem},
+    Config, Error, Problem,
+    database::Database,
     disk::mend,
     farewell::Holdings,
-    files::{Files, declare_alone, declare_old, declare_unanchored, now, record},
+    files::{Files, declare_alone, declare_old, declare_unanchored, record},
     former, home,
     salvage::{Salvage, read},
+    system::now,
 };
 use futures_util::future::join_all;
 use lantern_net::{Dialer, KeyFile};

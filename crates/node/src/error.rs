@@ -1,6 +1,6 @@
 //! Why a validator could not start.
 
-use crate::database::Problem;
+use crate::Problem;
 use lantern_net::FileError;
 use lantern_protocol::Address;
 use std::{io, net::SocketAddr, path::PathBuf};

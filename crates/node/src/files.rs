@@ -1,20 +1,14 @@
 //! A validator's files, as its commands and its process open them.
 
 use crate::{
-    Config, Error, archive,
-    database::{Database, Problem},
-    disk::mend,
-    machine,
-    salvage::Salvage,
-    volume,
-    witness::WitnessFile,
-    writer,
+    Config, Error, Problem, archive, database::Database, disk::mend, machine, salvage::Salvage,
+    volume, witness::WitnessFile, writer,
 };
 use lantern_net::{Dialer, KeyFile, NetworkFolder};
 use lantern_protocol::{Digest, Millis, Protocol, SecretKey, time::WallTime};
 use lantern_store::{Setup, Store};
 use lantern_validator_rules::{Identity, PARKED_BYTES, Record, records_of_leaving};
-use std::{sync::Arc, time::UNIX_EPOCH};
+use std::sync::Arc;
 
 /// How many good signatures are remembered: several seconds of the fullest load.
 const SIGNATURE_CACHE: usize = 1 << 20;
@@ -185,10 +179,6 @@ pub(crate) fn declare_unanchored(
 /// Lets an enrolment pass every copy that has begun `until` then.
 pub(crate) fn declare_alone(config: &Config, store: &Store, until: WallTime) -> Result<(), Error> {
     declare(config, store, &[Record::Alone(until)])
-}
-
-pub(crate) fn now() -> WallTime {
-    WallTime(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
 fn declare(config: &Config, store: &Store, records: &[Record]) -> Result<(), Error> {

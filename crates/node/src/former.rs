@@ -6,12 +6,7 @@
 //! The settings no longer name that anchor, so the store keeps each URL from before its first use until a life is admitted. A URL
 //! may hold a password, and stores are passed round to found a network again, so each is sealed under the validator's key.
 
-use crate::{
-    Config,
-    database::{Database, Problem},
-    files::Files,
-    home::replace,
-};
+use crate::{Config, Problem, database::Database, files::Files, home::replace};
 use chacha20poly1305::{KeyInit as _, XChaCha20Poly1305, aead::Aead as _};
 use lantern_protocol::{Digest, decode, encode};
 use lantern_store::Error;

@@ -16,7 +16,7 @@ const BLOCK: usize = 31 << 20;
 /// For a server whose global allocator is mimalloc. Its memory then stays at its peak, and a little above.
 pub fn keep_heap_ready() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-    crate::hub::spawn("heap", || {
+    crate::system::spawn("heap", || {
         lantern_net::give_way(10);
         let (limit, mut touched) = (memory(), BTreeSet::new());
         loop {

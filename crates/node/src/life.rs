@@ -1,6 +1,6 @@
 //! What an operator is shown of a validator's life, and of why it waits for one. It applies once version 2 is open.
 
-use lantern_protocol::{Life, Millis, Protocol, ValidatorId, wire::LifeStage};
+use lantern_protocol::{Life, Millis, Network, Protocol, ValidatorId, wire::LifeStage};
 use lantern_validator_rules::{Validator, reports_needed};
 use serde::Serialize;
 
@@ -19,8 +19,8 @@ pub(crate) struct LifeView {
 }
 
 impl LifeView {
-    pub fn of(validator: &Validator, hub: &crate::hub::Hub) -> Option<Self> {
-        let (safety, network) = (validator.safety(), &hub.network);
+    pub fn of(validator: &Validator, network: &Network, now: Millis) -> Option<Self> {
+        let safety = validator.safety();
         if !safety.has_lineups() {
             return None;
         }
@@ -42,7 +42,7 @@ impl LifeView {
         Some(Self {
             life: safety.life().map(|life| life.to_string()),
             waits_for: wait.explain(),
-            closed_until: Some(closed_until).filter(|&end| end > hub.now().wall),
+            closed_until: Some(closed_until).filter(|&end| end > now),
             seats_in_life_0: seats.filter(|_| has_switched).collect(),
         })
     }

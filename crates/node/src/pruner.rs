@@ -5,9 +5,10 @@ use crate::{
     copier::Copier,
     disk::{Storage, or_halt},
     fair::Lane,
-    hub::{Work, spawn},
     outlook::Trends,
     pruning::Told,
+    system::spawn,
+    work::Work,
 };
 use lantern_validator_rules::{
     DiskBudget, DiskDemand, DiskPressure, DiskUsage, Input, Snapshot, Validator,

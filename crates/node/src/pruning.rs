@@ -4,7 +4,7 @@ use crate::{
     copier::{Copier, Progress},
     disk::{Storage, or_halt, with_room},
     fair::Lane,
-    hub::Work,
+    work::Work,
 };
 use lantern_store::{Error, Log};
 use lantern_validator_rules::{DiskBudget, Input, Snapshot};

@@ -1,30 +1,9 @@
 //! What SIGHUP changes while a validator runs: a few of its settings, and its peers' addresses.
 
-use crate::{Config, Error, files::Files, hub::Hub};
+use crate::{Config, Error, config::Live, files::Files, hub::Hub};
 use lantern_net::{Dialer, Hangups, NetworkFolder};
 use lantern_protocol::ValidatorId;
-use lantern_validator_rules::Defences;
 use std::{path::PathBuf, sync::Arc};
-
-/// The settings that may change. Read them from [`Hub::live`], since [`Hub::config`] has those of the start.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Live {
-    /// The disk budget in bytes. An archive ignores it.
-    pub budget: u64,
-    pub defences: Defences,
-}
-
-impl Live {
-    pub fn of(config: &Config) -> Self {
-        Self {
-            budget: u64::from(config.disk_budget_mib.get()) << 20,
-            defences: Defences {
-                deliveries_per_s: config.deliveries_per_s,
-                shunned: config.shun.clone(),
-            },
-        }
-    }
-}
 
 /// A dialer for each other validator, in order. Each hangup has them follow `peers.toml`, and the `hub` the settings at `path`.
 pub(crate) fn follow(

@@ -8,8 +8,8 @@ use crate::{
     callers::Connected,
     fair::{Class, Lane},
     hub::Hub,
+    inbound::{Inbound, Origin, PATIENCE},
     jobs::start_lookups,
-    verify::{Inbound, Origin, PATIENCE},
 };
 use lantern_net::{
     Connection, Dialer, Error, Grant, Identity, Link, LinkEvent, LinkLimits, Place, Reader,
@@ -46,7 +46,7 @@ pub(crate) async fn serve(
     identity: Identity,
     place: &Place,
 ) -> Result<Infallible, Error> {
-    let (connected, lookups) = Connected::new(hub, caller, identity);
+    let (connected, lookups) = Connected::new(&hub.budgets, caller, identity);
     let check_version = || {
         let is_outdated = connection.version < hub.oldest_validator.load(Acquire);
         match connected.lane.class {

@@ -7,7 +7,7 @@
 //!
 //! Its low bits are zero. An older build adds one with each write, which leaves no stamp.
 
-use crate::files::now;
+use crate::system::now;
 use lantern_protocol::{Millis, time::WallTime};
 
 const HASH_BITS: u32 = 20;

@@ -13,10 +13,6 @@
 //! For the same reason, the delay that this validator reports is the median gateway's, and not the
 //! mean.
 
-use crate::{
-    fair::{Class, FairQueue},
-    verify::Unverified,
-};
 use parking_lot::Mutex;
 use std::{
     sync::Arc,
@@ -30,7 +26,8 @@ const MOST_BYTES: usize = 1 << 20;
 const GONE_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) struct VerifyAhead {
-    unverified: Arc<FairQueue<Unverified>>,
+    /// Stops or resumes the verifying of one gateway's messages.
+    hold: Box<dyn Fn(u64, bool) + Send + Sync>,
     gateways: Mutex<Vec<Gateway>>,
 }
 
@@ -53,9 +50,9 @@ pub(crate) struct Ahead {
 }
 
 impl VerifyAhead {
-    pub fn new(unverified: Arc<FairQueue<Unverified>>, gateways: usize) -> Arc<Self> {
+    pub fn new(hold: impl Fn(u64, bool) + Send + Sync + 'static, gateways: usize) -> Arc<Self> {
         Arc::new(Self {
-            unverified,
+            hold: Box::new(hold),
             gateways: Mutex::new(vec![Gateway::default(); gateways]),
         })
     }
@@ -103,7 +100,7 @@ impl VerifyAhead {
         for (Gateway { bytes, is_held, .. }, source) in gateways.iter_mut().zip(0..) {
             if *is_held != (is_spent && *bytes > share) {
                 *is_held = !*is_held;
-                self.unverified.hold(Class::Gateway, source, *is_held);
+                (self.hold)(source, *is_held);
             }
         }
     }
@@ -135,7 +132,7 @@ impl Drop for Ahead {
 
 #[test]
 fn a_minority_of_gateways_cannot_make_the_rules_seem_behind() {
-    let verify_ahead = VerifyAhead::new(Arc::new(FairQueue::new()), 5);
+    let verify_ahead = VerifyAhead::new(|_, _| {}, 5);
     let hour = Duration::from_secs(3600);
     let now = Instant::now();
     let wait = Duration::from_secs(1);

@@ -10,7 +10,7 @@
 //!
 //! It also holds how far ahead the clock has been in this boot, which spares most recoveries their wait.
 
-use crate::{Config, Error, hub::halt};
+use crate::{Config, Error, system::halt};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Digest, Millis, Network, Position, decode, encode};
 use lantern_validator_rules::Testimony;

@@ -3,11 +3,7 @@
 //! The genesis fixes the network's id and its number of seats, and names committee 0. A roster that gives a seat a new key forms
 //! the next, which has that roster's number. Whatever a validator signs names its committee, or the generation of its key.
 
-mod known;
-
-pub(crate) use known::Known;
-
-use crate::{Address, Descriptor, Invalid, Life, verify::require};
+use crate::{Address, Generation, Invalid, Life, invalid::require};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -15,9 +11,6 @@ use utoipa::ToSchema;
 
 /// A seat's index in the genesis.
 pub type ValidatorId = u16;
-
-/// How many keys a seat had before a given one.
-pub type Generation = u8;
 
 /// The most validators that a committee can have.
 pub(crate) const MAX_SEATS: usize = 1024;
@@ -63,20 +56,20 @@ impl Committee {
     pub(crate) fn with<'a>(
         &self,
         number: u16,
-        newcomers: impl Iterator<Item = &'a Descriptor>,
+        newcomers: impl Iterator<Item = (ValidatorId, &'a Member)>,
     ) -> Option<Self> {
         let mut next = Self {
             number,
             ..self.clone()
         };
-        for Descriptor { seat, member, .. } in newcomers {
+        for (seat, member) in newcomers {
             if next.holder_of(&member.key).is_some() {
                 return None;
             }
             let before =
-                std::mem::replace(next.members.get_mut(usize::from(*seat))?, member.clone());
-            next.retired[usize::from(*seat)].push(before.key);
-            Life::lowest(next.generation(*seat))?;
+                std::mem::replace(next.members.get_mut(usize::from(seat))?, member.clone());
+            next.retired[usize::from(seat)].push(before.key);
+            Life::lowest(next.generation(seat))?;
         }
         Some(next)
     }

@@ -6,7 +6,7 @@
 
 use crate::{
     Balance, Digest, Invalid, LaneBalance, LaneProof, LaneQuery, LaneWitness, MAX_QUERIES, Network,
-    Query, ReadProof, Reading, Signature, ValidatorId, Witness, decode, merkle, verify::require,
+    Query, ReadProof, Reading, Signature, ValidatorId, Witness, decode, invalid::require, merkle,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -10,8 +10,8 @@ mod reckoning;
 pub use reckoning::{Lack, Marks, Numberings, Reckoning};
 
 use crate::{
-    Digest, Invalid, Network, Nonce, Signed, Slot, Statement, Verify, crypto::tag, encode, marked,
-    verify::require,
+    Digest, Invalid, Network, Nonce, Signed, Slot, Statement, Verify, crypto::tag, encode,
+    invalid::require, marked,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

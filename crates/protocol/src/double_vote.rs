@@ -4,7 +4,7 @@
 //! can never join a certificate. Otherwise the proof shows that it is Byzantine.
 
 use crate::{
-    Header, Inclusion, Invalid, Network, Receipt, ValidatorId, Verify, Vote, verify::require,
+    Header, Inclusion, Invalid, Network, Receipt, ValidatorId, Verify, Vote, invalid::require,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

@@ -4,7 +4,7 @@
 use crate::{
     Address, Batch, Certificate, Digest, Generation, Header, Invalid, Life, Millis, Network,
     Protocol, Receipt, Slot, Statement, Transfer, ValidatorId, Verify, crypto::tag, encode,
-    verify::require,
+    invalid::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

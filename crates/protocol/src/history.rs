@@ -24,7 +24,7 @@
 
 use crate::{
     Address, Bundle, Digest, Entry, Invalid, Manifest, Millis, Network, Reference, Transfer,
-    decimal, decode_chunk, encode, text::Amount, verify::require,
+    decimal, decode_chunk, encode, invalid::require, text::Amount,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

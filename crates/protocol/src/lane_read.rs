@@ -1,11 +1,11 @@
 //! A quorum read that names a lane. It takes the same two rounds as any read, and differs only in what is signed at the end.
 
 use crate::{
-    Account, Address, Digest, Invalid, Lane, Network, Nonce, Question, Signature, Slot, Statement,
-    ValidatorId, decimal,
+    Account, Address, Digest, Invalid, Lane, Network, Nonce, Question, Reading, Signature, Slot,
+    Statement, ValidatorId, decimal,
+    invalid::require,
     read::{median, verify_witnesses},
     text::Amount,
-    verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -112,6 +112,22 @@ impl LaneCounters {
     pub(crate) fn check_fields(&self) -> Result<(), Invalid> {
         let highest = self.next.max(self.lane_next);
         require(highest <= Slot::MAX_SEQUENCE, Invalid::Sequence)
+    }
+}
+
+impl Reading for LaneCounters {
+    fn progress(&self) -> (u64, u128) {
+        (self.next, self.credited)
+    }
+
+    fn with_credits(&self, credited: u128) -> Option<Self> {
+        let gain = u64::try_from(credited.checked_sub(self.credited)?).ok()?;
+        let is_highest = self.lane_next == self.next;
+        Some(Self {
+            credited,
+            lane_balance: (self.lane_balance).checked_add(if is_highest { gain } else { 0 })?,
+            ..*self
+        })
     }
 }
 

@@ -3,9 +3,12 @@
 //! A process that cannot prove its store whole takes a new life, and its peers then refuse the old one.
 //! `journal/decisions/lineup-formats.md` says why the bytes are as they are.
 
-use crate::{Address, Generation, Invalid, Network, Statement, ValidatorId, verify::require};
+use crate::{Invalid, invalid::require};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, io};
+
+/// How many keys a seat had before a given one.
+pub type Generation = u8;
 
 /// One life of one seat, in 63 bits. Lives are ordered by their key's generation, and then by a number.
 ///
@@ -66,13 +69,5 @@ impl BorshDeserialize for Life {
 impl fmt::Display for Life {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{:x}", self.generation(), self.number())
-    }
-}
-
-impl Statement for Life {
-    const DOMAIN: &'static str = "lantern/life";
-
-    fn key<'a>(&self, network: &'a Network, signer: ValidatorId) -> Result<&'a Address, Invalid> {
-        network.key_of_generation(signer, self.generation())
     }
 }

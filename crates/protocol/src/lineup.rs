@@ -4,8 +4,7 @@
 //! The lineup of all zeros adds no bytes to anything: see [`marked`](crate::marked).
 
 use crate::{
-    Digest, Invalid, Life, Network, ValidatorId, Verify, committee::MAX_SEATS, crypto::tag, encode,
-    verify::require,
+    Digest, Invalid, Life, ValidatorId, committee::MAX_SEATS, crypto::tag, encode, invalid::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -117,7 +116,7 @@ impl Lineup {
         }
     }
 
-    fn lives(&self) -> &[Life] {
+    pub(crate) fn lives(&self) -> &[Life] {
         self.0.as_ref().map_or(&[], |seats| &seats.lives)
     }
 }
@@ -144,18 +143,5 @@ impl BorshDeserialize for Lineup {
         // The zero lineup lists no lives, so that it has one encoding.
         require(!lineup.is_zero() || seats == 0, Invalid::Encoding).map_err(io::Error::other)?;
         Ok(lineup)
-    }
-}
-
-/// This checks that it could be anyone's. Only a validator's floors say whether that validator may sign under it.
-impl Verify for Lineup {
-    fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        if self.is_zero() {
-            return Ok(());
-        }
-        let committee = network.committee_numbered(self.committee())?;
-        require(self.lives().len() == network.size(), Invalid::Size)?;
-        let is_own = |seat| self.life(seat).generation() == committee.generation(seat);
-        require(network.validators().all(is_own), Invalid::Signer)
     }
 }

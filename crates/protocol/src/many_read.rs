@@ -6,8 +6,7 @@
 
 use crate::{
     Address, Balance, Counters, Digest, Invalid, MAX_QUERIES, Network, Nonce, Query, ReadResult,
-    Signature, ValidatorId, encode, merkle,
-    verify::{require, verify_distinct},
+    Signature, ValidatorId, encode, invalid::require, merkle, verify::verify_distinct,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

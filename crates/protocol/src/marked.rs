@@ -3,7 +3,7 @@
 //! A lineup goes just ahead of a time or a list, behind a *mark*: that time or count with every bit set. A committee's
 //! number takes the high half of a list's count. A build that knows of neither fails to read such a value.
 
-use crate::{Generation, Invalid, Lineup, LineupId, verify::require};
+use crate::{Generation, Invalid, Lineup, LineupId, invalid::require};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 

@@ -19,8 +19,8 @@ pub use longest::Longest;
 use crate::{
     Batch, Certificate, Digest, Header, Invalid, Network, Transfer, Verified, Verify,
     batch::{Leaf, running_hash, tree},
+    invalid::require,
     merkle::{self, Span, Tree},
-    verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

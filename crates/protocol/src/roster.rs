@@ -8,12 +8,8 @@ mod chain;
 pub use chain::{Misfit, Rosters};
 
 use crate::{
-    Claim, Digest, Invalid, LineupId, Member, Network, Protocol, SecretKey, Signature, Statement,
-    ValidatorId, Verify,
-    claims::Claims,
-    crypto::tag,
-    encode, marked,
-    verify::{require, verify_distinct},
+    Digest, Invalid, LineupId, Member, Protocol, Signature, ValidatorId, crypto::tag, encode,
+    invalid::require, marked,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -39,47 +35,8 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
-    const DOMAIN: &str = "lantern/seat";
-
     /// The longest endpoint, and the longest extension, in bytes.
-    const MAX_TEXT: usize = 512;
-
-    /// Says that the validator with `key` is at `endpoint`, for the roster that follows the one with the id `previous`.
-    pub fn new(
-        network: &Network,
-        key: &SecretKey,
-        previous: Digest,
-        endpoint: &str,
-    ) -> Result<Self, Invalid> {
-        let committee = network.committee();
-        let seat = committee.validator(&key.address()).ok_or(Invalid::Signer)?;
-        let name = &committee.members()[usize::from(seat)].name;
-        Self::taking(seat, name, network, key, previous, endpoint)
-    }
-
-    /// The same, for a `key` that is to take `seat` under this `name`.
-    pub fn taking(
-        seat: ValidatorId,
-        name: &str,
-        network: &Network,
-        key: &SecretKey,
-        previous: Digest,
-        endpoint: &str,
-    ) -> Result<Self, Invalid> {
-        require(Self::is_endpoint(endpoint), Invalid::Encoding)?;
-        let mut descriptor = Self {
-            seat,
-            member: Member {
-                name: name.into(),
-                key: key.address(),
-            },
-            endpoint: endpoint.into(),
-            extension: String::new(),
-            signature: Signature::default(),
-        };
-        descriptor.signature = key.sign(Self::DOMAIN, &descriptor.message(network, previous));
-        Ok(descriptor)
-    }
+    pub(crate) const MAX_TEXT: usize = 512;
 
     /// Whether `text` is a `host:port`, with nothing in it that could disguise it on a terminal.
     pub fn is_endpoint(text: &str) -> bool {
@@ -96,11 +53,6 @@ impl Descriptor {
     pub fn is_name(text: &str) -> bool {
         let is_plain = |it: char| it.is_alphanumeric() || it == ' ' || it.is_ascii_punctuation();
         (1..=Self::MAX_TEXT).contains(&text.len()) && text.chars().all(is_plain)
-    }
-
-    fn message(&self, network: &Network, previous: Digest) -> Vec<u8> {
-        let fields = (self.seat, &self.member, &self.endpoint, &self.extension);
-        encode(&(network.id(), previous, fields))
     }
 }
 
@@ -138,37 +90,6 @@ impl Roster {
             roster,
             lineup: LineupId::ZERO,
         }
-    }
-}
-
-/// This checks the descriptors. Only [`Rosters`] can tell whether it comes next, and whether their keys may have those seats.
-impl Verify for Roster {
-    fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        let descriptors = &self.descriptors;
-        require(descriptors.len() <= Self::MAX_DESCRIPTORS, Invalid::Size)?;
-        let is_in_order = descriptors.is_sorted_by(|a, b| a.seat < b.seat);
-        require(is_in_order, Invalid::Order)?;
-
-        let mut claims = Claims::default();
-        for descriptor in descriptors {
-            require(
-                network.validators().contains(&descriptor.seat),
-                Invalid::Signer,
-            )?;
-            require(!descriptor.member.key.is_weak(), Invalid::WeakKey)?;
-            let is_short = descriptor.extension.len() <= Descriptor::MAX_TEXT;
-            require(is_short, Invalid::Size)?;
-            let has_endpoint = Descriptor::is_endpoint(&descriptor.endpoint);
-            require(has_endpoint, Invalid::Encoding)?;
-
-            let claim = Claim {
-                signer: &descriptor.member.key,
-                message: &descriptor.message(network, self.previous),
-                signature: &descriptor.signature,
-            };
-            claims.push(Descriptor::DOMAIN, claim);
-        }
-        claims.check(network)
     }
 }
 
@@ -237,14 +158,6 @@ impl Ballot {
             self.step != Step::Open || self.lineup == LineupId::of_committee(self.lineup.committee),
             Invalid::Encoding,
         )
-    }
-}
-
-impl Statement for Ballot {
-    const DOMAIN: &'static str = "lantern/ballot";
-
-    fn committee(&self) -> u16 {
-        self.lineup.committee
     }
 }
 
@@ -322,20 +235,6 @@ impl ProvedRoster {
     /// How far it shows the chain to have got.
     pub fn rank(&self) -> Rank {
         Rank::new(self.roster.number, self.step, self.turn)
-    }
-}
-
-impl Verify for ProvedRoster {
-    fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        require(self.signatures.len() >= network.quorum(), Invalid::Quorum)?;
-        let ballot = Ballot {
-            lineup: self.lineup,
-            ..self.roster.ballot(self.turn, self.step)
-        };
-        ballot.check_fields()?;
-        let signed = (self.signatures.iter()).map(|one| (one.signer, ballot, one.signature));
-        verify_distinct(network, signed)?;
-        self.roster.verify(network)
     }
 }
 

@@ -6,8 +6,8 @@
 
 use crate::{
     Address, Invalid, MAX_BATCH, Reference, Transfer,
+    invalid::require,
     varint::{read_array, read_varint, write_varint},
-    verify::require,
 };
 use std::collections::HashMap;
 

@@ -8,8 +8,7 @@
 
 use crate::{
     Batch, Header, Invalid, Network, SecretKey, Signature, Statement, ValidatorId, Verify,
-    claims::Claims,
-    verify::{distinct_claims, require},
+    claims::Claims, invalid::require, verify::distinct_claims,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

@@ -8,7 +8,7 @@
 
 use crate::{
     Invalid, Network, Verified, Vote, WellFormed,
-    verify::require,
+    invalid::require,
     wire::{Request, RequestFrame},
 };
 

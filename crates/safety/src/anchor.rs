@@ -25,112 +25,10 @@
 //!
 //! If the row goes back unnoticed to a head that an old disk or a displaced process has, nothing here notices. `takeover.rs` has peers do so.
 
-use crate::{LogIndex, Record, Replay, Safety};
-use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Digest, Entry, encode};
+pub use crate::head::{Confirmed, Head, Mark, Round, Standing};
 
-/// One point in one log. Logs with the same head are the same up to there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Head {
-    /// Names the latest claim in the log, or its enrolment.
-    claim: u64,
-    index: LogIndex,
-    hash: Digest,
-}
-
-impl Head {
-    /// A number that changes with each claim.
-    pub fn claim(&self) -> u64 {
-        self.claim
-    }
-
-    /// How many records come before it.
-    pub fn index(&self) -> u64 {
-        self.index.0
-    }
-}
-
-/// What the row has shown of a log, from the best to the worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Standing {
-    /// It has every vote that has left.
-    Whole,
-    /// Nothing shows whether it has.
-    Doubted,
-    /// Another log has got further.
-    Old,
-}
-
-/// The running hash of a log. It is logged to begin the hash, to claim the row, and before older records are pruned.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Mark {
-    pub(crate) claim: u64,
-    hash: Digest,
-    /// This lasts until the validator joins, or begins a recovery.
-    pub(crate) standing: Standing,
-}
-
-impl Mark {
-    /// The first mark of a log that is known to be whole, from random bytes. Only an operator's command writes it.
-    pub fn enrolling(entropy: [u8; 32]) -> Self {
-        Self::claiming(Digest(entropy), Standing::Whole)
-    }
-
-    /// The first mark of a log that nothing shows to be whole. It only says that the store must not run without an anchor.
-    pub fn enrolling_in_doubt(entropy: [u8; 32]) -> Self {
-        Self::claiming(Digest(entropy), Standing::Doubted)
-    }
-
-    fn claiming(hash: Digest, standing: Standing) -> Self {
-        let claim = u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has eight bytes"));
-        Self {
-            claim,
-            hash,
-            standing,
-        }
-    }
-
-    /// The head of a log that has this mark after so many records.
-    pub fn head_at(&self, end: LogIndex) -> Head {
-        Head {
-            claim: self.claim,
-            index: end,
-            hash: self.hash,
-        }
-    }
-
-    /// This mark, with `bytes` hashed in.
-    pub(crate) fn with(self, bytes: &[u8]) -> Self {
-        let hash = Digest::of(&[&self.hash.0, bytes]);
-        Self { hash, ..self }
-    }
-
-    /// What `mark` becomes with one more record. A log has none until it is enrolled.
-    pub(crate) fn after(mark: Option<Self>, record: &Record) -> Option<Self> {
-        if let Record::Anchor(logged) = record {
-            return Some(*logged);
-        }
-        let mut mark = mark?.with(&fingerprint(record));
-        if matches!(record, Record::Recovery(state) if !state.is_restarting()) {
-            mark.standing = Standing::Whole;
-        }
-        Some(mark)
-    }
-}
-
-/// Bytes that tell a record from any that means something else. A batch is named by its header, so that its transfers are not
-/// hashed again. A receipt is named alike whether it is whole, as in a replay, or extends another.
-fn fingerprint(record: &Record) -> Vec<u8> {
-    match record {
-        Record::Voted(signed, shortfalls) => encode(&(0u8, signed.batch.header(), shortfalls)),
-        Record::Learnt(entry) => match &**entry {
-            Entry::Batch(_, certificate) => encode(&(1u8, certificate)),
-            Entry::Receipt(run) => encode(&(2u8, Digest::of(&[&encode(run.receipt())]))),
-        },
-        Record::Extends(extension) => encode(&(2u8, extension.hash)),
-        record => encode(&(3u8, record)),
-    }
-}
+use crate::{Record, Replay, Safety};
+use lantern_protocol::{Digest, encode};
 
 /// What the anchor holds for one key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -177,24 +75,6 @@ impl Swap {
         }
     }
 }
-
-/// A request to make the log durable and anchored, up to where it ended when this was made.
-#[derive(Debug)]
-pub struct Round {
-    pub(crate) number: u64,
-    pub(crate) head: Head,
-}
-
-impl Round {
-    /// The records before this index must be durable first.
-    pub fn end(&self) -> u64 {
-        self.head.index()
-    }
-}
-
-/// A round that the row has confirmed. Only a [`Holder`] makes one.
-#[derive(Debug)]
-pub struct Confirmed(pub(crate) Round);
 
 /// The row is not what this process left there. It must end, and start again from its disk.
 #[derive(Debug, PartialEq, Eq)]
@@ -244,7 +124,7 @@ impl Replay {
     pub fn judge(&self, anchored: Option<Head>) -> Standing {
         let is_pruned = |head: &Head| {
             (self.heads.first())
-                .is_some_and(|first| head.claim == first.claim && head.index < first.index)
+                .is_some_and(|first| head.claim() == first.claim() && head.index < first.index)
         };
         // The row never confirmed that it joined, so another process may have voted since its fence (`takeover.rs`).
         let is_before_joining = |head: &Head| {
@@ -258,7 +138,7 @@ impl Replay {
             Some(head) if self.heads.contains(&head) => Standing::Whole,
             // Records are pruned only once the row has passed them. So it is the row that has gone back.
             Some(head) if is_pruned(&head) => Standing::Doubted,
-            Some(head) if self.safety.has_left_row(head.claim) => Standing::Doubted,
+            Some(head) if self.safety.has_left_row(head.claim()) => Standing::Doubted,
             Some(_) => Standing::Old,
             None => Standing::Doubted,
         }

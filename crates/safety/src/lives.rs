@@ -48,7 +48,7 @@ mod tests;
 
 pub use admission::{Lodging, NotAdopted, ReportQuestion};
 pub use leaving::is_name;
-pub use own::{KeptLife, LifeState, Sign, Word};
+pub use own::{KeptLife, Sign};
 
 use crate::{Record, Safety, WallTime};
 use lantern_protocol::{Digest, Protocol};

@@ -130,7 +130,7 @@ impl Safety {
         let is_replaced = self.takeovers.objectors.len() > self.network.faults();
         if is_replaced {
             self.takeovers.objectors.clear();
-            self.begin_recovery(now, crate::recovery::Loss::Possible);
+            self.begin_recovery(now, crate::record::Loss::Possible);
         }
         is_replaced
     }
@@ -149,7 +149,7 @@ impl Safety {
             && consents + objectors.len() >= reports_needed(&self.network);
         if is_replaced {
             self.takeovers.objectors.clear();
-            self.begin_recovery(now, crate::recovery::Loss::Possible);
+            self.begin_recovery(now, crate::record::Loss::Possible);
         }
         is_replaced
     }

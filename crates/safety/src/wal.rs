@@ -13,17 +13,12 @@
 //! This module does no I/O. It numbers and queues the records, and the driver writes them.
 
 use crate::{
-    Record, Safety,
-    anchor::{Confirmed, Mark, Round},
+    LogIndex, Record, Safety,
+    head::{Confirmed, Mark, Round, Standing},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
+use lantern_protocol::{Digest, Entry, encode};
 use std::{collections::VecDeque, fmt};
-
-/// The number of a record in this validator's log.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub struct LogIndex(pub u64);
 
 /// A value that must not leave the validator until the log is durable. Nothing can look inside before then.
 ///
@@ -188,6 +183,34 @@ impl Wal {
         } else {
             Err(pending)
         }
+    }
+}
+
+impl Mark {
+    /// What `mark` becomes with one more record. A log has none until it is enrolled.
+    fn after(mark: Option<Self>, record: &Record) -> Option<Self> {
+        if let Record::Anchor(logged) = record {
+            return Some(*logged);
+        }
+        let mut mark = mark?.with(&fingerprint(record));
+        if matches!(record, Record::Recovery(state) if !state.is_restarting()) {
+            mark.standing = Standing::Whole;
+        }
+        Some(mark)
+    }
+}
+
+/// Bytes that tell a record from any that means something else. A batch is named by its header, so that its transfers are not
+/// hashed again. A receipt is named alike whether it is whole, as in a replay, or extends another.
+fn fingerprint(record: &Record) -> Vec<u8> {
+    match record {
+        Record::Voted(signed, shortfalls) => encode(&(0u8, signed.batch.header(), shortfalls)),
+        Record::Learnt(entry) => match &**entry {
+            Entry::Batch(_, certificate) => encode(&(1u8, certificate)),
+            Entry::Receipt(run) => encode(&(2u8, Digest::of(&[&encode(run.receipt())]))),
+        },
+        Record::Extends(extension) => encode(&(2u8, extension.hash)),
+        record => encode(&(3u8, record)),
     }
 }
 

@@ -71,7 +71,7 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
         version: lantern_protocol::wire::VERSIONS.reads,
     };
     let address = lantern_net::Identity::address([127, 0, 0, 1].into());
-    let (connected, lookups) = Connected::new(&hub, caller, address);
+    let (connected, lookups) = Connected::new(&hub.budgets, caller, address);
     let _registered = hub.callers.register(connected.clone());
     let lane = connected.lane;
     // The queue has met this source.

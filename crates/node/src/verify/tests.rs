@@ -1,11 +1,12 @@
 use super::*;
-use crate::Config;
+use crate::{Config, callers::Connected, fair::Lane, inbound::PATIENCE, slack::is_queue_long};
 use lantern_net::Identity;
 use lantern_protocol::{
     Certificate, Digest, Genesis, Member, SecretKey, Signature, Signed, SignedBatch,
     SignedTransfer, State, Transfer, Vote, encode, wire::RelayedMessage,
 };
 use lantern_validator_rules::{Caller, Source};
+use std::sync::Arc;
 
 pub(crate) fn key(validator: u8) -> SecretKey {
     SecretKey::from_seed(&[validator; 32])
@@ -52,7 +53,7 @@ pub(crate) fn hub_in(epoch: u64) -> Hub {
 /// A connection that stays open.
 fn connect(hub: &Hub, source: Source, connection: u64) -> Arc<Inbound> {
     let (connected, open) = Connected::new(
-        hub,
+        &hub.budgets,
         Caller {
             generation: 0,
             connection,
@@ -490,7 +491,7 @@ fn a_batch_that_has_waited_long_is_shed_only_if_it_is_a_strangers() {
 fn the_requests_of_a_caller_that_has_hung_up_are_dropped_but_for_its_certificates() {
     let hub = hub();
     let (connected, open) = Connected::new(
-        &hub,
+        &hub.budgets,
         Caller {
             generation: 0,
             connection: 0,

@@ -13,7 +13,7 @@
 use super::{Credits, CreditsQuery, verify_pages};
 use crate::{
     Balance, Digest, Generation, Invalid, Network, Nonce, Query, ReadProof, Signed, Slot,
-    ValidatorId, encode, merkle, verify::require,
+    ValidatorId, encode, invalid::require, merkle,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};

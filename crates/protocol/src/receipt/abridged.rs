@@ -5,7 +5,7 @@
 //! so no [`Inclusion`] outside this file ever lacks the start of its run.
 
 use super::{Earlier, Inclusion, Predecessor};
-use crate::{Digest, Invalid, Transfer, verify::require};
+use crate::{Digest, Invalid, Transfer, invalid::require};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 use std::io;

@@ -1,7 +1,7 @@
 //! The transfers that come before one in its run.
 
 use crate::{
-    Address, Invalid, MAX_RUN, Reference, Transfer, decimal, text::Amount, verify::require,
+    Address, Invalid, MAX_RUN, Reference, Transfer, decimal, invalid::require, text::Amount,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize, Serializer};

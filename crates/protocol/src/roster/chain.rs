@@ -1,10 +1,7 @@
 //! The chain of rosters, as validators, gateways and clients all keep it.
 
 use super::{ProvedRoster, Rank, Roster, Step};
-use crate::{
-    Committee, Descriptor, Digest, Invalid, Network, Protocol, Verify as _, verify::require,
-    wire::VERSIONS,
-};
+use crate::{Committee, Descriptor, Digest, Protocol};
 use std::sync::Arc;
 
 /// Why a roster may not follow the newest open one.
@@ -37,12 +34,6 @@ pub struct Rosters {
 }
 
 impl Rosters {
-    /// The genesis alone.
-    pub fn new(network: &Network) -> Self {
-        let founders = network.committees().next().expect("there are the founders");
-        Self::founded(network.id(), network.genesis().protocol(), founders.clone())
-    }
-
     pub(crate) fn founded(id: Digest, protocol: Protocol, committee: Arc<Committee>) -> Self {
         Self {
             open: Vec::new(),
@@ -105,17 +96,6 @@ impl Rosters {
         last.map_or(self.protocol, |last| last.roster.protocol)
     }
 
-    /// The oldest version of the wire that a validator may speak.
-    ///
-    /// One that cannot read the next rules' messages is cut off, and can follow no quorum. That begins at finality, so a
-    /// quorum has cut it off before those rules apply.
-    pub fn oldest_validator(&self) -> u8 {
-        match self.final_protocol() >= Protocol::LINEUPS {
-            true => 6,
-            false => VERSIONS.writes,
-        }
-    }
-
     /// Where open rosters have put `seat`, newest first.
     pub fn endpoints(&self, seat: u16) -> impl Iterator<Item = &str> {
         let descriptors = (self.open.iter().rev()).flat_map(|proved| &proved.roster.descriptors);
@@ -164,7 +144,8 @@ impl Rosters {
         }
         check(self.protocol >= Protocol::LINEUPS, Misfit::NoLineups)?;
         check(changed <= faults, Misfit::TooManyKeys(faults))?;
-        let next = self.committee.with(roster.number, self.newcomers(roster));
+        let newcomers = self.newcomers(roster).map(|it| (it.seat, &it.member));
+        let next = self.committee.with(roster.number, newcomers);
         next.map(Arc::new).ok_or(Misfit::Key)
     }
 
@@ -186,15 +167,6 @@ impl Rosters {
             self.next = Some(proved);
         }
         true
-    }
-
-    /// Verifies and takes in each of `list`, which must be the open rosters that come next. The `network` follows them.
-    pub fn extend(&mut self, network: &Network, list: Vec<ProvedRoster>) -> Result<(), Invalid> {
-        list.into_iter().try_for_each(|proved| {
-            proved.verify(network)?;
-            let is_next = proved.step == Step::Open && self.learn(proved);
-            require(is_next, Invalid::Order).map(|()| network.follow(self))
-        })
     }
 
     /// As [`Self::learn`], for each of a page.

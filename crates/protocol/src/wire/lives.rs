@@ -1,7 +1,7 @@
 //! What validators say of their lives. All of it came with version 6, and is used only once lineups are open.
 
 use super::Report;
-use crate::{Invalid, Life, Network, Position, ProvedRoster, Signed, Verify, verify::require};
+use crate::{Invalid, Life, Network, Position, ProvedRoster, Signed, Verify, invalid::require};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Claims, at most one for each seat, in rising order of seat.

@@ -9,22 +9,8 @@
 //! A witness knows only a length, and an old log can reach that length elsewhere. So the first record that is written without
 //! the witness makes it *lapse* as the keeper: that is a start's doubt, or its claim of a row.
 
-use super::LifeState;
-use crate::{Record, Replay, Safety, anchor::Mark};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{LifeState, Record, Replay, Safety, head::Mark, record::Keeper};
 use lantern_protocol::{Digest, Protocol};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum Keeper {
-    /// The store has not run in any life. It is an unanchored founder's, or is empty, or was not voting when version 2 opened.
-    #[default]
-    None,
-    Witness,
-    /// The row at one address, under one [claim](crate::anchor::Head::claim).
-    Row(u64),
-    /// The log has grown without its witness, so nothing can show it whole in this life.
-    Lapsed,
-}
 
 fn hash_of(address: &str) -> u64 {
     let hash = Digest::of(&[address.as_bytes()]).0;
@@ -34,9 +20,10 @@ fn hash_of(address: &str) -> u64 {
 impl Mark {
     /// The record that follows a founder's first mark, if the genesis has lineups. It makes the row at `address` the keeper of life 0.
     pub fn founding_keeper(&self, address: &str) -> Record {
-        let mut state = LifeState::default();
-        state.keeper = Keeper::Row(self.claim ^ hash_of(address));
-        Record::Life(Box::new(state))
+        Record::Life(Box::new(LifeState {
+            keeper: Keeper::Row(self.claim ^ hash_of(address)),
+            ..LifeState::default()
+        }))
     }
 }
 

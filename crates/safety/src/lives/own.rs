@@ -9,9 +9,10 @@
 //! it only by jumping in turn. An operator's word that the disk has not gone back counts only if there has been no such jump.
 //! After one it takes the stronger word, that no other process has voted.
 
-use super::keeper::Keeper;
-use crate::{Instant, LogIndex, Record, Safety, WallTime, recovery::Loss};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{
+    Instant, LifeState, LogIndex, Record, Safety, WallTime, Word,
+    record::{Descent, Keeper, Loss},
+};
 use lantern_protocol::{
     Digest, Life, Position, Signed, Verify as _,
     wire::{LifeStage, Phase},
@@ -25,45 +26,6 @@ const JUMP: Range<u64> = 1 << 44..1 << 45;
 
 /// The feeds of life 0 are named by the times of its recoveries. Every later life is above those, until the year 2109.
 pub(super) const FIRST_LIFE: u64 = 1 << 42;
-
-/// What the log holds of its own lives.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct LifeState {
-    /// The claim that was admitted last, or the name that it took for life 0.
-    pub(super) admitted: Option<Signed<Life>>,
-    /// The keeper of that life.
-    pub(super) keeper: Keeper,
-    /// The rows that kept earlier lives.
-    pub(super) left_rows: Vec<u64>,
-    /// Whether it voted as version 2 opened, and has yet to take on what any other process signed in life 0.
-    pub(super) is_leaving: bool,
-    /// The lives that this store has claimed since.
-    claimed: Vec<Life>,
-    descent: Descent,
-    /// An earlier life may have signed ballots in this turn, and those before it.
-    pub(super) closed_turn: u64,
-}
-
-/// Whether this store's claims follow straight on from its last admission.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Descent {
-    #[default]
-    Direct,
-    MustJump,
-    Jumped,
-}
-
-/// What its operator has said of a store that it doubts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Word {
-    /// Nothing.
-    #[default]
-    None,
-    /// This disk has not gone back, and no earlier copy of it will ever start.
-    Disk,
-    /// Nor has any other process voted with the key, and none that has run with it will run again.
-    Alone,
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Own {

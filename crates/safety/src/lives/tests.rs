@@ -32,7 +32,7 @@ fn claiming(stage: LifeStage) -> Safety {
             .unwrap();
     }
     let mut safety = replay.finish(WallTime(1));
-    safety.lives.own.state.keeper = super::keeper::Keeper::Witness;
+    safety.lives.own.state.keeper = crate::record::Keeper::Witness;
     safety.doubt_disk(false);
     safety.judge_life(
         false,

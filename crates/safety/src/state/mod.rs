@@ -16,7 +16,7 @@ pub use index::Index;
 pub(crate) use ledger::Applied;
 pub use ledger::{Ledger, Load, Locator, SHARDS, shard_of};
 pub use locks::{Lock, Locked, Locks};
-pub use parked::Parked;
+pub use parked::{IndexedEntry, Parked};
 pub use shard::LentShard;
 
 /// It gets a secret key at each start, so that nobody can choose keys that collide, and a simulation still repeats.

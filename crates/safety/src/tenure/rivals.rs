@@ -11,7 +11,7 @@
 //! So of two processes that have joined, one holds the lesser tenure, and stops once it asks a peer that has the other.
 //! That is only a net. Nothing here stops a process that reaches none of those peers, and it may vote until it has asked one.
 
-use crate::{Duration, Record, Safety, WallTime, recovery::Loss};
+use crate::{Duration, Record, Safety, WallTime, record::Loss};
 use lantern_protocol::{
     ValidatorId, Verify as _,
     wire::{Tenure, Tenures},

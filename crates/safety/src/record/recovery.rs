@@ -8,13 +8,13 @@ use lantern_protocol::Position;
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryState {
     /// The time of its latest recovery or doubt, or zero. It tells this log's positions from those of a log that was lost.
-    pub(super) incarnation: WallTime,
+    pub(crate) incarnation: WallTime,
     /// It votes on no batch that was issued at or before this.
-    pub(super) fence: WallTime,
+    pub(crate) fence: WallTime,
     pub(crate) loss: Loss,
     /// During an ordinary restart or a pause: where the log ended. A second crash must not move this, or the records of the
     /// restart itself could hide that the disk is old.
-    pub(super) end_at_restart: Option<LogIndex>,
+    pub(crate) end_at_restart: Option<LogIndex>,
 }
 
 /// Whether votes have been forgotten, that no recovery has yet made up for.

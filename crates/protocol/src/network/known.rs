@@ -1,7 +1,6 @@
 //! What a process has learnt of a network since its genesis. It only grows, and all its threads share it.
 
-use super::Committee;
-use crate::Rosters;
+use crate::{Committee, Rosters};
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
 #[derive(Debug)]

@@ -14,14 +14,14 @@ use std::{
 pub(crate) const PATIENCE: Duration = Duration::from_millis(800);
 
 #[derive(Default)]
-pub(super) struct PutOff {
+pub(crate) struct PutOff {
     /// The id of the batch that is to wait, which comes next.
     pub next: Option<u64>,
     batches: BTreeMap<u64, Batch>,
     bytes: usize,
 }
 
-pub(super) struct Batch {
+pub(crate) struct Batch {
     pub id: u64,
     pub came: Instant,
     pub bytes: Arrived,

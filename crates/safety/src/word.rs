@@ -1,0 +1,13 @@
+//! An operator's word. Both versions of the rules take it in place of what no peer can show.
+
+/// What its operator has said of a store that it doubts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Word {
+    /// Nothing.
+    #[default]
+    None,
+    /// This disk has not gone back, and no earlier copy of it will ever start.
+    Disk,
+    /// Nor has any other process voted with the key, and none that has run with it will run again.
+    Alone,
+}
