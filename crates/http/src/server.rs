@@ -23,7 +23,6 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 /// How long requests under way get to finish after a stop. Streams are then cut.
@@ -75,13 +74,7 @@ impl Server {
         self
     }
 
-    /// Speaks TLS, if given an acceptor.
-    pub fn with_tls(self, tls: Option<TlsAcceptor>) -> Self {
-        self.entrance.set_tls(tls);
-        self
-    }
-
-    /// Where to change those two while it runs.
+    /// Where to set those, and its TLS, while it runs.
     pub fn entrance(&self) -> Arc<Entrance> {
         self.entrance.clone()
     }

@@ -119,13 +119,8 @@ impl Network {
 
     /// Takes in the open `rosters`, which the caller has verified, and so their committees. Clones of this network learn them too.
     pub fn follow(&self, rosters: &Rosters) {
-        self.learn_protocol(rosters.protocol());
+        (self.known_protocol).fetch_max(rosters.protocol().0, Relaxed);
         self.known.follow(rosters);
-    }
-
-    /// Notes that this version of the rules is open.
-    pub(crate) fn learn_protocol(&self, protocol: Protocol) {
-        self.known_protocol.fetch_max(protocol.0, Relaxed);
     }
 
     /// The open rosters that it has taken in.
