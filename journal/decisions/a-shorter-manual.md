@@ -41,5 +41,5 @@ The lab's page lost 2,200 words of options and scenarios, which `--help` and eac
 
 ## What stands in the way
 
-`docs/` is under the aim only with the move. With the moved pages counted, the text is about 70,000 words.
+`docs/` is under the aim only with the move. With the moved pages counted, the text is about 71,000 words.
 The protocol is nearly all formats and checks, which a client needs. The promises, at 10,200 words, are a list whose rows must keep their meanings. Examples that tests run, and the table of dependencies, are about 3,000 more.
