@@ -9,10 +9,10 @@ The second is lower than any earlier run of `freeze`. We did not find whether th
 
 | Run | Its limit | What was seen |
 |---|---|---|
-| [`freeze`](../../docs/performance-one-machine.md#after-an-outage), in its five forms | A drain at 90% of capacity | 86% and 89%, in two runs of 24 |
+| [`freeze`](../runs/figures-on-one-machine-before-0.3.0.md#after-an-outage), in its five forms | A drain at 90% of capacity | 86% and 89%, in two runs of 24 |
 | `partition` | The same | 63 to 122%, and under 90% in ten runs of 15 |
-| [The surge](../../docs/performance-one-machine.md#a-surge) | Goodput near its best second's | 80% in one run of three |
-| [Links that lose 1% of packets](../../docs/performance.md#on-an-ordinary-network) | The target, a p99 of 1 s | 1.9 s |
+| [The surge](../runs/figures-on-one-machine-before-0.3.0.md#a-surge) | Goodput near its best second's | 80% in one run of three |
+| [Links that lose 1% of packets](../runs/figures-before-0.3.0.md#on-an-ordinary-network) | The target, a p99 of 1 s | 1.9 s |
 
 ## The cause
 

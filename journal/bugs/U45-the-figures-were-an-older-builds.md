@@ -12,7 +12,7 @@ Those runs ended after the documents were written.
 
 ## The fix
 
-[The page on performance](../../docs/performance.md#the-newest-build) and the README give them, and say that this build has no run under attack, and that later code has none at that size. The slow run is still unexplained: we have no such machines now.
+[The page on performance](../runs/figures-before-0.3.0.md#the-newest-build) and the README give them, and say that this build has no run under attack, and that later code has none at that size. The slow run is still unexplained: we have no such machines now.
 
 ## What it cost
 

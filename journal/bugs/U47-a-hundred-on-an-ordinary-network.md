@@ -20,4 +20,4 @@ Nothing.
 
 ## Tests
 
-[The emulator](../../docs/performance.md#on-an-ordinary-network), by hand.
+[The emulator](../runs/figures-before-0.3.0.md#on-an-ordinary-network), by hand.

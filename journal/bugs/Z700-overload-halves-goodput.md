@@ -45,7 +45,7 @@ A load that is short of cores falls further behind, which `load_lag_ms` shows.
 
 **What is left.** Overload may more than halve goodput when gateways are short of cores. Offered 500,000 transfers a second, 100 validators fell from 290,000 to 120,000. A fault in the lab's load has since been mended, but that run has not been repeated.
 
-**What a user can do.** Keep the load under [what the machines carry](../../docs/performance.md#the-peak).
+**What a user can do.** Keep the load under [what the machines carry](../runs/figures-before-0.3.0.md#the-peak).
 
 Gateways now [turn away the excess](../decisions/overload.md#real-processes). On one core, at three times their capacity, that costs a third of their goodput, and nearly all the rest is timely.
 

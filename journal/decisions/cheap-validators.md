@@ -1,6 +1,6 @@
 # Cheap validators: fewer waits for memory, and fewer wake-ups
 
-> 2027-01-02, `63969f5`. **Holds.** [The guide](../../docs/performance-one-machine.md#what-a-transfer-costs) has the present figures.
+> 2027-01-02, `63969f5`. **Holds.** [The guide](../runs/figures-on-one-machine-before-0.3.0.md#what-a-transfer-costs) has the present figures.
 
 We wanted the rules' thread at half its cost in `0a79fc8`, and a whole validator at twice the bare check of a signature.
 [The last attempt](fewer-misses.md) reached 0.76. **This one reaches 0.49 to 0.58, so three runs of four still miss.** The whole process is a

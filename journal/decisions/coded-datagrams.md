@@ -34,7 +34,7 @@ Times are confirmed p99, in ms, on a busy machine. A star marks a run in which t
 At 0.1%, a quarter of links lose nothing of their padding, and each later paid a round trip to find out. Hence the last column.
 
 At 12,500 a second, `6608eaa0` gave 414, 2,163 and 434 at 1% on 16 cores, 574, 557 and 2,687\* in bursts, and 467 with no loss. In the run of 2,163 the load itself was 148 ms late.
-On eight cores it gave 655, 430 and 479, then 680, 655 and 623, and 479. [The final code's runs](../../docs/performance.md#on-an-ordinary-network) are in the manual.
+On eight cores it gave 655, 430 and 479, then 680, 655 and 623, and 479. [The final code's runs](../runs/figures-before-0.3.0.md#on-an-ordinary-network) are in the manual.
 
 100 validators with 33 dark, and one gateway at 500 a second, on 32 quiet cores:
 

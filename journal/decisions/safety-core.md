@@ -82,7 +82,7 @@ Of them 109 did not compile, 436 failed a test, and five made a test run for eve
 ## On the code that ships
 
 All 47 planted bugs were caught, and 100,000 seeds were clean, on `2efc42b` and again on `6562336`. The script that plants them had itself been broken for some commits, unnoticed because earlier steps of the test suite failed first.
-[Alternating runs](../../docs/performance-one-machine.md#what-a-transfer-costs) against `0a79fc8` show a cheaper validator, and the same p99 in calm.
+[Alternating runs](../runs/figures-on-one-machine-before-0.3.0.md#what-a-transfer-costs) against `0a79fc8` show a cheaper validator, and the same p99 in calm.
 
 ## A newcomer's reading
 

@@ -1,6 +1,6 @@
 # Runs on one machine
 
-> 2027-01-02, `7b4883e`. **A record.** It is of the code up to `260a6af`. [The guide](../../docs/performance-one-machine.md) has the latest of each
+> 2027-01-02, `7b4883e`. **A record.** It is of the code up to `260a6af`. [The guide](figures-on-one-machine-before-0.3.0.md) has the latest of each
 > figure.
 
 These runs are of real processes on loopback, with real signatures and `fsync`. There is no distance between the nodes, so the

@@ -138,3 +138,15 @@ The three clusters took 640 core-hours. Each spent two minutes deriving wallets'
 
 The question: is the attack's 18 s our code, or those machines? And is it the uplinks of twelve gateways, each of which sends 145 MB/s through a tunnel that one thread carries?
 One machine has no such tunnel, and cannot carry 100 validators at this rate. So one cluster runs 0.2.0 and this build with twelve gateways, and this build with 24. To spare the cluster, the runs are short and have four million wallets.
+
+**It is our code.** All the machines were Zen 5, and the median one lost 8 to 11% to steal. Each run lasted 20 s. We stopped waiting for the hostile senders' records, so none was judged.
+
+| Each build with its own lab | 0.2.0, twelve gateways | `a536ca7f`, twelve | `a536ca7f`, 24 |
+|---|---|---|---|
+| Seed | 8102 | 8103 | 8101 |
+| The shards' p50, ms | 377 to 475 | 283 to 496 | |
+| Their p99 | **565 to 778** | **827 to 5,374** | 3,015 in the only shard that ended. In Europe one fell five seconds behind |
+| The median gateway sends, MB/s | 146 | 111 | 68 |
+| Its threads, % of a core: links; replies; long replies | 62; 12; **0** | 86; 5; **17** | 67; 31; **24** |
+
+Our guess of full uplinks was wrong: 0.2.0 sent more, and twice the gateways did worse. So it is a cost that each gateway pays whatever its share of the load, and it comes in with the long replies, from the first second. This cluster took 81 core-hours.

@@ -1,11 +1,13 @@
-# Performance on one machine
+# Figures on one machine, before 0.3.0
+
+> 2027-01-10, `ad77b8da`. **A record.** This was the manual's page. [Today's](../../docs/performance.md) has the current figures.
 
 These runs are of real processes on loopback, with real signatures and `fsync`. Most have no distance between the nodes, so they show what a transfer costs, and how the
-network bears floods and outages. For latency across the world, see [the runs on many machines](performance.md).
+network bears floods and outages. For latency across the world, see [the runs on many machines](figures-before-0.3.0.md).
 
-Each table gives the latest measurement, and its commit. [The journal](../journal/runs/runs-on-one-machine.md) has the earlier and the failed ones, and [the lab's guide](../crates/lab/README.md) explains the commands.
+Each table gives the latest measurement, and its commit. [The journal](runs-on-one-machine.md) has the earlier and the failed ones, and [the lab's guide](../../crates/lab/README.md) explains the commands.
 The machines were virtual, with 32 cores and AVX-512 IFMA, and were shared with other work. One binary's cost can vary by a third between runs there.
-Most of these figures are of older code. `6562336` is `2efc42b` with [three small fixes](../journal/incidents/attacking-the-last-changes.md#a-third-round). `c9c473b` has the same validator and gateway as `2efc42b`.
+Most of these figures are of older code. `6562336` is `2efc42b` with [three small fixes](../incidents/attacking-the-last-changes.md#a-third-round). `c9c473b` has the same validator and gateway as `2efc42b`.
 [Costs](#what-a-transfer-costs) are of the current code, `ad77b8da`, in runs that take turns with an older commit's.
 
 ## What is missed
@@ -13,7 +15,7 @@ Most of these figures are of older code. `6562336` is `2efc42b` with [three smal
 | Aim | Measured |
 |---|---|
 | [One validator](#what-a-transfer-costs) costs 5.5 µs a transfer at the peak | Not measured here. At 150,000 a second it costs 1.2 times what `8cf3c353` did, under a harder load |
-| [Validators and gateways together](#what-a-transfer-costs) cost at most 0.8 of what they did in `0a79fc8`, and the rules half | [Missed when last compared](../journal/runs/final-runs-on-one-machine.md#the-figures-that-these-replace). No clear gain since `8cf3c353` |
+| [Validators and gateways together](#what-a-transfer-costs) cost at most 0.8 of what they did in `0a79fc8`, and the rules half | [Missed when last compared](final-runs-on-one-machine.md#the-figures-that-these-replace). No clear gain since `8cf3c353` |
 | [A backlog drains](#after-an-outage) at 90% of the network's capacity | Met in 22 freezes of 24. The other two gave 86 and 89%. After a partition, older code often missed it |
 | [On two cores](#after-an-outage), no payment waits over 16 s | Met in two runs of three. The other gave 19.4 s |
 | [In a surge](#a-surge), goodput stays above 90% of its best second | Met in three runs of four. The other gave 80% |
@@ -24,8 +26,8 @@ Most of these figures are of older code. `6562336` is `2efc42b` with [three smal
 
     lantern-lab solo --committee 100 --wallets 4000000 --rate 150000 --seconds 15 --cores 8
 
-A validator's [rules](../ARCHITECTURE.md) run on one thread, so more cores cannot speed them up. Most of the rest is checking senders' signatures, which spreads over any number of cores.
-Each cell lists [three runs](../journal/runs/final-runs-on-one-machine.md), on an otherwise idle machine **without IFMA,** where a signature alone takes 18 µs, and not 5. None made a checkpoint.
+A validator's [rules](../../ARCHITECTURE.md) run on one thread, so more cores cannot speed them up. Most of the rest is checking senders' signatures, which spreads over any number of cores.
+Each cell lists [three runs](final-runs-on-one-machine.md), on an otherwise idle machine **without IFMA,** where a signature alone takes 18 µs, and not 5. None made a checkpoint.
 
 | | `8cf3c353` | `ad77b8da` |
 |---|---|---|
@@ -61,7 +63,7 @@ The saving of 4% in processor time is less than the spread between runs. With IF
 
 ## Forty million wallets
 
-These show that a validator fits [the recommended machine](operating.md#size). The runs of `cf0e075` and `36bbf8f` are of much older code, and have not been repeated.
+These show that a validator fits [the recommended machine](../../docs/operating.md#size). The runs of `cf0e075` and `36bbf8f` are of much older code, and have not been repeated.
 
     lantern-lab solo --committee 100 --wallets 40000000 --rate 150000 --seconds 1800 --disk-budget-mib 10240
     lantern-lab bench --validators 4 --wallets 40000000 --rate 150000 --seconds 800 --outage 600
@@ -77,13 +79,13 @@ These show that a validator fits [the recommended machine](operating.md#size). T
 | Catching up after losing the disk, beside a peer that lies | `36bbf8f` | 180 s | 25 s |
 | Peak memory, in that run, which also had a long absence | `36bbf8f` | 6,144 MiB | 5,794 MiB |
 
-![Latency over 30 minutes at the full rate](images/one-machine-solo.svg)
+![Latency over 30 minutes at the full rate](../../docs/images/one-machine-solo.svg)
 
 ## After an outage
 
     lantern-lab scenario scenarios/freeze.toml --out run
 
-In each of these [scenarios](../crates/lab/README.md#scenarios) there is no quorum for 8 s, while the load goes on. No payment should then wait over 16 s, or 20 s in `split`, and the backlog should
+In each of these [scenarios](../../crates/lab/README.md#scenarios) there is no quorum for 8 s, while the load goes on. No payment should then wait over 16 s, or 20 s in `split`, and the backlog should
 drain at 90% of the network's capacity. Those limits apply while the load is at most 70% of that capacity, which the lab measures first. Where there are six runs, three had the shipped wallets and three the impatient ones.
 
 | Scenario | Commit | Runs | Load, of capacity | The slowest payment, s | Drain, of capacity |
@@ -106,7 +108,7 @@ A drain over 100% means that the capacity was measured too low, so these percent
 An attacker runs beside the honest load, on the same machine. The aim is that honest payments keep a p99 within 1,000 ms. Each row is one run.
 Those of `260a6af` had eight cores, and confirmed all 900,000 honest payments. Those of `c9c473b` had sixteen, and lasted 30 s.
 
-| The attacker | [Its kind](../crates/lab/README.md#floods-and-surges) | Commit | Honest p99, ms | A validator's peak, MiB | A gateway's peak, MiB |
+| The attacker | [Its kind](../../crates/lab/README.md#floods-and-surges) | Commit | Honest p99, ms | A validator's peak, MiB | A gateway's peak, MiB |
 |---|---|---|---|---|---|
 | There is none | | `260a6af` | 47 | 503 | 118 |
 | Pays as fast as it can, from many accounts | `funded` | `c9c473b` | 414 | 856 | 438 |
@@ -159,17 +161,17 @@ Each figure is one run, in which nothing was lost or paid twice. The time runs u
 | Invoices | SQLite | The service is killed once | `0c38fa3` | 238 |
 | Withdrawals | SQLite | The same | `10b4bf1b` | 1,409, 1,065 and 1,229 |
 
-Those withdrawals took about 3.5 ms of CPU each, summed over the service, the nodes and the lab. [Runs of 8 s](../journal/runs/what-thawing-cost.md#withdrawals) had a p99 of up to 3.2 s, and of 0.6 s at half the rate.
-The current build has [figures](../journal/decisions/withdrawals-in-batches.md) only from an overloaded machine, for single withdrawals and for batches.
-Withdrawals on PostgreSQL have only [figures](../journal/decisions/treasury.md) from before the service read each recipient. There, a pause, a kill, a restored backup and a failover made the p99 19 s.
+Those withdrawals took about 3.5 ms of CPU each, summed over the service, the nodes and the lab. [Runs of 8 s](what-thawing-cost.md#withdrawals) had a p99 of up to 3.2 s, and of 0.6 s at half the rate.
+The current build has [figures](../decisions/withdrawals-in-batches.md) only from an overloaded machine, for single withdrawals and for batches.
+Withdrawals on PostgreSQL have only [figures](../decisions/treasury.md) from before the service read each recipient. There, a pause, a kill, a restored backup and a failover made the p99 19 s.
 
-[The indexer's guide](history.md#measured) has that service's figures.
+[The indexer's guide](../../docs/history.md#measured) has that service's figures.
 
 ## Thawing
 
     lantern-lab bench --validators N --faulty F:dark --wallets 100000 --rate R --seconds 10 --two-devices 20
 
-Each range is of [three runs](../journal/runs/what-thawing-cost.md#thawing) at `635bbfac`. In each, 200 owners sent two rival payments at once, and none stayed frozen.
+Each range is of [three runs](what-thawing-cost.md#thawing) at `635bbfac`. In each, 200 owners sent two rival payments at once, and none stayed frozen.
 The time runs until the owner's next payment is confirmed, and the aim is a p99 of 10 s. It has not been measured among 100, or across a wide area.
 
 | N | F | R | Owners that opened a lane | `thaw_ms` p99 | Other payments' p99, ms | The same without `--two-devices` |
