@@ -75,7 +75,7 @@ enum Command {
     Plot(commands::plot::Args),
     /// Many machines, step 1: make this machine's share of a network.
     Prepare(Box<prepare::Args>),
-    /// Many machines, step 2: run this machine's nodes until stopped.
+    /// Many machines, step 2: run this machine's nodes until stopped. SIGUSR1 kills only the worst liars.
     Up(up::Args),
     /// Many machines, step 3: wait until this machine's nodes are ready.
     Ready(ready::Args),

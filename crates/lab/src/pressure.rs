@@ -10,7 +10,7 @@ mod two_devices;
 use crate::{
     faults::Episode,
     load::Record,
-    measure::{Clock, Micros, Timeline},
+    measure::{Clock, Micros, SECOND, Timeline},
     testnet::{Files, Spec},
     traffic::{Row, Rows, Shard},
     wallets::{Funds, Wallet},
@@ -73,6 +73,15 @@ pub enum Pressed {
     Surge(surge::Tally),
     /// Owners of two devices, with their keys in the result.
     TwoDevices(Value),
+}
+
+/// When the worst liars are killed, if `spec` has any, after hostile senders have gone to them for `span`.
+///
+/// They pass on the transfers that honest validators had refused. Peers read them slowly, so what waits in their sockets would
+/// go on settling for minutes, and no ledger could be judged. `scripts/many-machines` waits as long.
+fn dismissal(spec: &Spec, span: Micros) -> Option<Micros> {
+    let has_any = (0..spec.validators).any(|id| spec.is_worst(id));
+    has_any.then_some(span + 10 * SECOND)
 }
 
 impl Options {
@@ -157,6 +166,11 @@ impl Pressure {
     /// The fault that the run must inject for the attacker's sake, in a load that lasts `span`.
     pub fn fault(&self, span: Micros) -> Option<Episode> {
         self.options.abuse?.fault(span)
+    }
+
+    /// When the worst liars must be killed, after a load that lasts `span`, if they must.
+    pub fn dismissal(&self, span: Micros) -> Option<Micros> {
+        dismissal(&self.spec, span).filter(|_| self.options.abuse.is_some_and(Abuse::can_be_shared))
     }
 
     /// Signs ahead, for a load that lasts `span`.

@@ -203,6 +203,7 @@ pub async fn play_beside(
         records.iter().for_each(|record| record.tap(trial.tap()));
     }
 
+    let dismissal = pressure.dismissal(span);
     let pressed = pressure.start(
         host.files.clone(),
         pressure_route,
@@ -231,6 +232,10 @@ pub async fn play_beside(
     })));
     let loading = async {
         inject(&mut host, &mut links, &plan, clock, told).await?;
+        if let Some(at) = dismissal {
+            clock.reach(at).await;
+            host.dismiss_liars();
+        }
         let ended = try_join_all(loads).await?;
         ended.into_iter().collect::<Result<Vec<_>>>()
     };

@@ -8,6 +8,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use std::{path::PathBuf, process::ExitCode, time::Duration};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// The arguments of `up`.
 #[derive(Debug, clap::Args)]
@@ -41,6 +42,7 @@ pub struct Args {
 
 /// Runs the nodes until it is stopped. A second `up` resumes from the same stores.
 pub async fn run(args: Args) -> Result<ExitCode> {
+    let mut dismissal = signal(SignalKind::user_defined1())?;
     let files = Files::open(&args.dir)?;
     // The first nodes dial out before the last ones listen, and a killed node leaves its port idle.
     (files.spec.port..files.spec.floor_port(0)?).for_each(|port| _ = lantern_net::hold_port(port));
@@ -103,7 +105,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             .context("injecting faults")?;
     }
     loop {
-        tokio::time::sleep(Duration::from_millis(250)).await;
+        tokio::select! {
+            _ = dismissal.recv() => host.dismiss_liars(),
+            () = tokio::time::sleep(Duration::from_millis(250)) => {}
+        }
         host.note_deaths();
     }
 }

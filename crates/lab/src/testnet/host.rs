@@ -127,6 +127,15 @@ impl Host {
         self.processes.remove(&node);
     }
 
+    /// Kills the worst liars, and with them all that they have yet to read or send.
+    pub fn dismiss_liars(&mut self) {
+        for node in self.files.nodes() {
+            if matches!(node, Node::Validator(id) if self.files.spec.is_worst(id)) {
+                self.kill(node);
+            }
+        }
+    }
+
     /// Has `node` run the next build, whenever it starts from now on.
     pub fn upgrade(&mut self, node: Node) -> Result<()> {
         let binary = self.next_build.clone().context("give --upgrade-to")?;
