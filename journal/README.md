@@ -8,7 +8,7 @@ was written, in the words of that day. For the system as it is now, read [the de
 - [Bugs](bugs/README.md) are what outside testing found in `8fbde3f`, and what we found while mending that: one page each, fixed or not.
 - [Runs](#runs) are measurements and checks, the failed ones too.
 - [Proposals](#proposals) were never built, or have not been accepted.
-- [Tests that were changed after they failed](replaced-tests.md) are listed apart, each with a verdict from someone who did not make the change.
+- [Tests that were changed after they failed](replaced-tests.md) are listed apart, each with a verdict from a model that did not make the change.
 
 **If you read only five,** read [Agreeing on a state without an order](decisions/checkpoint-cuts.md), [Paying for locks](decisions/paying-for-locks.md), [One queue](decisions/one-queue.md),
 [A safety core that can be audited](decisions/safety-core.md) and [Getting to 100 validators](incidents/full-scale.md).
@@ -27,7 +27,7 @@ Under its title, each page gives the date and the commit at which it was written
 | Unsound | It would break a promise. |
 
 Older pages say *liar* for a Byzantine validator, *patience* for a timeout, *young* for a lock that is not yet overdue, and *in a pocket* for a certificate that its holder has shown
-to nobody. *The starting design* is the plan from which we began, and *outside testing* was done by people who had not written the code. [The glossary](../docs/glossary.md) has the other words.
+to nobody. *The starting design* is the plan from which we began, and *outside testing* was done by models that had not written the code. Whoever tests, reads, examines or judges in these pages is a model or a program, so those verdicts are model-labelled. [The glossary](../docs/glossary.md) has the other words.
 
 ## Decisions
 

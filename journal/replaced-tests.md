@@ -2,8 +2,8 @@
 
 > 2027-01-01, `777178a`. **Kept up to date.** Each entry has its own verdict.
 
-Our rule: when a fault test fails, fix the system. If the test itself is wrong, replace it with one as strict, and have someone
-who did not write the change check it. The first four were checked so.
+Our rule: when a fault test fails, fix the system. If the test itself is wrong, replace it with one as strict, and have a model
+that did not write the change check it. The first four were checked so.
 
 ## The load's wallets learnt to back off: undone
 A starved run at 40,000 a second broke P5. The wallets were then made to double their waits each time a gateway said "overloaded".
@@ -59,7 +59,7 @@ The checker is unchanged, and every crashed transfer must still settle. The lab 
 them loses its disk first is the transfer shown again, and the lab prints that. It did so three times in the next six runs, so the case
 is common. One thing is weaker: had such a holder already passed the transfer on, a failure to finish it would now be hidden.
 
-## A second check, by someone who wrote none of these
+## A second check, by a model that wrote none of these
 
 | Change | Verdict |
 |---|---|
@@ -78,7 +78,7 @@ so jobs can now be stalled. A restart fell within the 100 ms between two reports
 proposed the same state itself. No assertion changed. Four of its five tests fail with the old rule put back. The fifth, on skew,
 guards no fix.
 
-Someone who wrote none of them then planted five bugs, one at a time, and each test failed on at least one. The bugs were: proposing
+A model that wrote none of them then planted five bugs, one at a time, and each test failed on at least one. The bugs were: proposing
 when not fit to, installing at twice the log, dropping an early cut, allowing a cut no skew, and reporting locks without a fence. With
 none planted, all five pass. The earlier setups were not compared with these.
 
@@ -104,7 +104,7 @@ none planted, all five pass. The earlier setups were not compared with these.
 | The gateway's world gained a laggard | It is off in every older test. No limit changed. |
 | Seed 35842, replaced by `a_stalling_liar_whose_feed_seems_usable_...` | The seed allowed 15 s, and passed even with the rule taken out. The script allows one turn of 3 s, and fails without the rule. The seed still runs, among those that must break no promise. The clause that the third check found to be implied is gone. This row is by the script's own writer. |
 
-## A fifth check, by someone who wrote none of these
+## A fifth check, by a model that wrote none of these
 
 Each rule was taken out, one at a time. With none taken out, all three pass. The old versions were not run again.
 
@@ -117,7 +117,7 @@ Each rule was taken out, one at a time. With none taken out, all three pass. The
 
 ## A liar that refuses runs in a stall: the test was right, and the gateway is fixed
 A new test expected no transfer to be batched twice in a stall, beside a liar that refuses half of all runs at random. It found 51 of 17,850,
-and its limit was set to 1%. Someone who did not write it then traced each repeat. All 51 were runs that the liar had refused. Of those,
+and its limit was set to 1%. A model that did not write it then traced each repeat. All 51 were runs that the liar had refused. Of those,
 15 were in batches with under four refusals, and 36 in batches with at most a quarter. The gateway retried such a remainder on purpose, since it
 may be an honest "not yet" beside a dark validator.
 
@@ -139,7 +139,7 @@ same stall, with both liars, and counts by recipient. Each honest validator must
 178 repeats. The liar may be sent it five times, which the old test forbade for the runs that it had accepted. It fails with the old gateway.
 This paragraph is by the change's own writer.
 
-**Checked by someone who did not write it: the old test was wrong, and the new one has been tightened.** The old one ignored who was sent a request.
+**Checked by a model that did not write it: the old test was wrong, and the new one has been tightened.** The old one ignored who was sent a request.
 So it forbade the very cure that this page had proposed, though that adds nothing to the stall. For honest validators the new one is stricter: no
 repeat at all, beside both liars, and it fails if any of them is sent an appeal. For the liar it was looser than it had to be, since it allowed five sends
 of any batch. Now only a batch in which the liar refused a run may go again, and every transfer must be counted. Five is not tuned: it is the first send,
@@ -180,18 +180,18 @@ an hour before. An old validator would ignore nearly every cut of a new lab. The
 At full size, 33 slow gave a p99 of 999.5 ms and 33 dark 1,524. The gateways' machines were nine tenths busy for the first 12 s. Each also ran a shard of the
 load, which had been started only 4 s ahead and was still signing its first million transfers. We started it 20 s earlier, and changed nothing else.
 
-Someone who had not made the change checked it. The new procedure is as strict in load and limits, and loses only that accidental contention. But it explains
+A model that had not made the change checked it. The new procedure is as strict in load and limits, and loses only that accidental contention. But it explains
 less than we had claimed. With 33 slow, only 12% of the late payments were in those seconds, so that run was not repeated. With 33 dark, 77% were, but a cold
 start falls in the same seconds. It was repeated once, and gave 1,008 ms. Both misses stand.
 
 The same check read the last assertion that was added to the stall test above, and found that it only makes it stricter.
 
 ## Three tests from the work on overload
-- **A reviewer's test of finishing** allowed 10,000 locks, and the code levelled off at 15,900. We raised the limit, saying that the design allowed as much. A second
-  reviewer rejected that, since it hid a latch in patience. We fixed the latch, and put the limit back.
+- **A reviewing model's test of finishing** allowed 10,000 locks, and the code levelled off at 15,900. We raised the limit, saying that the design allowed as much. A second
+  reviewing model rejected that, since it hid a latch in patience. We fixed the latch, and put the limit back.
 - **Our own test of seniority** first stalled two scripted validators, which never shed and whose links never drop. It failed, and we made it drop their links instead.
-  One reviewer agreed that the first was unfaithful. Another did not, since a real validator sheds no batch that has a vouch. So it is back, and the gateway was changed to pass it.
-- **The lab ran out of files** under `--chaos 48611`. We bounded its open reads. A reviewer found that this changed the workload, so it was undone. Only idle connections
+  One reviewing model agreed that the first was unfaithful. Another did not, since a real validator sheds no batch that has a vouch. So it is back, and the gateway was changed to pass it.
+- **The lab ran out of files** under `--chaos 48611`. We bounded its open reads. A reviewing model found that this changed the workload, so it was undone. Only idle connections
   are now bounded, which another found as strict. The run then ended, [and failed](incidents/bugs-found.md#a-restart-forgot-receipts-that-were-on-the-disk).
 
 ## A budget of 2 MiB was passed: the test stands
@@ -200,8 +200,8 @@ That was under two of the test's batches. It now looks more often at budgets und
 
 ## Liars that help: swapped, and put back
 We wrote a test of [an overloaded validator beside a liar that refuses half of each batch](incidents/after-an-outage.md#liars-that-help). It failed, and took two minutes. While
-working on a remedy we replaced it with two other liars, and gave one of them twice as long to settle. A reviewer found that this was not as strict, and that we had not said so.
-The first is back, and the other has the first's timing. Both failed, and were marked as ignored until [the gateway was mended](incidents/hidden-overload.md). They now pass, and a reviewer confirmed that they are unchanged.
+working on a remedy we replaced it with two other liars, and gave one of them twice as long to settle. A reviewing model found that this was not as strict, and that we had not said so.
+The first is back, and the other has the first's timing. Both failed, and were marked as ignored until [the gateway was mended](incidents/hidden-overload.md). They now pass, and a reviewing model confirmed that they are unchanged.
 
 ## Wallet tests that expected what the wallets no longer say
 None has another limit, timing, load or fault.
@@ -215,7 +215,7 @@ None has another limit, timing, load or fault.
 | Every test of lying gateways in `crates/client/tests/sdk`, and "past a dead gateway…" in `client.test.ts` | Transfers now go to gateways in the order of a hash, so the fakes' URLs are chosen to give the order that each test lists. In Rust, the wait before a copy is set to the test's old hedge. | The liars are still asked first, and for as long. |
 | The CLI's harness and `test/support/localnet.ts` | They pass `--reserve 0`, which was the default. | The networks are as they were. With the new default, "the browser wallet pays a link with one validator down" failed, since its faucet gives away all that it holds. |
 
-**Checked by a reviewer who did not write the change.** As strict, but for one row. The link's test had come to ignore every exit code of `history`, where it needed to allow only
+**Checked by a reviewing model that did not write the change.** As strict, but for one row. The link's test had come to ignore every exit code of `history`, where it needed to allow only
 one more. It now demands 0 or 3. Three changes were not listed, and none loosens a fault test: the browser's heading for a link that was paid before, the row count of
 `history` in `mistakes_get_plain_messages…`, and the networks of the documents' examples, which now have a reserve.
 
@@ -232,7 +232,7 @@ All in `crates/sim/tests/traps`. [The reasons](incidents/what-senders-leave-behi
 | `review::a_proof_that_everyone_passed_over_blocks_no_read` | The same name | The same validators get the same proofs, in the same order, by `Request::Proofs` and not by a feed. The assertions and the time limit are the same |
 | `backlog::a_validator_writes_no_more_letters_than_its_carrier_would_take` | The same name | It asserted that a validator of 16 writes at most its allowance, and at least half. It now has only 49.8% of that to write, since it no longer issues batches that nobody answers. The upper limit is still checked in that same run. Both limits are checked in a second run with 40 validators, whose allowance is smaller than what it has to write |
 
-**Checked by a reviewer who did not write the change.** The first is stricter. The second is as strict, though not quite the same scene: validator 0 used to fetch the lower proof
+**Checked by a reviewing model that did not write the change.** The first is stricter. The second is as strict, though not quite the same scene: validator 0 used to fetch the lower proof
 too, and now never sees it. In the third, the upper limit, which is the promise, is checked as before and once more. The lower limit only shows that the test can see, and no longer applies
 to 16 validators. That is weaker there, and forced, since nothing should make a validator write letters that it has no need of.
 
@@ -245,7 +245,7 @@ Both are in `crates/gateway-rules/tests/gateway/feed.rs`.
 | `liars_cannot_outvote_the_one_honest_source_on_a_gap`: of seven, two liars and one that had pruned are the cursor's sources, and a gap must come in 100 ms | `liars_cannot_hide_a_gap`, and `a_payment_comes_as_long_as_one_honest_validator_keeps_it` | In the old scene four honest validators still held the payments, so the gap that it demanded was the bug. The first new test has the same liars, cursor and 100 ms, with every honest validator pruned. The second demands the payments themselves, with only one honest validator keeping them. |
 | The last line of `a_cursor_resumes_at_another_gateway_although_one_source_died_and_one_censors`: the cursor no longer names the dead source | The last cursor resumes at the other gateway, with that source still dead, repeats nothing, and shows a new payment in 600 ms | A cursor now names every validator. The old line stood for "the cursor does not depend on the dead one", which is now tested directly. The rest of the test is unchanged. |
 
-**Checked by a reviewer who did not write the change.** As strict. The old demand for a gap was wrong, and the two tests that replace it ask for more. Two others changed their meaning without
+**Checked by a reviewing model that did not write the change.** As strict. The old demand for a gap was wrong, and the two tests that replace it ask for more. Two others changed their meaning without
 changing their text. `sources` now names every validator, so the one that dies and the one that censors are 0 and 1, and need not be ones that the gateway takes receipts from.
 `four_liars_cannot_hide_a_payment…` covers that case, with more liars. And the limit of "four sources, ten times a second" counts only requests for receipts, which are no longer the polls.
 `a_thousand_idle_subscribers…` now limits all requests, but only against those of one subscriber.
@@ -267,7 +267,7 @@ which is what let one liar fill its disk.
 | The planted bug `receipt-never-widened` | `receipt-settles-only-its-own-transfer` | The same fault in the new code: a receipt's predecessors do not settle |
 | The simulator's check that a pocketed transfer is listed | The same | In worlds with hoarders, which are new, an honest page that says it is incomplete excuses it. In all others it is unchanged |
 
-**Checked by a reviewer who did not write the change.** **The first and fourth rows are weaker, and the design forces it:** a list can no longer be made to hold a pocketed
+**Checked by a reviewing model that did not write the change.** **The first and fourth rows are weaker, and the design forces it:** a list can no longer be made to hold a pocketed
 transfer that had two rivals. [No way was found](incidents/attacking-the-new-receipts.md#the-warning-on-every-read) to keep it within 16 KB a reserve. The first now also demands the right bound on what is missing.
 The last row is weaker in the new worlds for the same reason, and now excuses only a transfer within that bound. That check did not exist at `0a79fc8`.
 `recover_amid` was weaker without need, since it gave a recovery 80 s in place of 60. It has 60 again. The other rows are as strict, and the second is stricter.
@@ -282,7 +282,7 @@ One change was not listed. The store's `a_store_is_refused_when_in_use…` tried
 | `letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet`, in `gateway-rules/tests/gateway/paying.rs` | The same name | It matches an offer with any list. |
 | `crates/node/src/verify/tests.rs` | The same names | Only the way in which a test makes a connection changed. |
 
-**Checked by a reviewer who did not write the change.** As strict. No limit, load or assertion differs.
+**Checked by a reviewing model that did not write the change.** As strict. No limit, load or assertion differs.
 
 ## The fault scripts became scenarios
 By the change's own writer. None had failed. `scripts/relay.py` is now `crates/lab/src/testnet/relay.rs`.
@@ -303,7 +303,7 @@ may take 30 s, a fault that cannot be injected fails the run, and so does a stor
 - The script stopped, with no verdict, if it passed 60 GiB of memory, and wrote `statuses.jsonl`. The lab does neither.
 - `FAULTS=late` and `none`, which the script called experiments, have no file.
 
-**Checked by a reviewer who did not write the change,** by reading the old scripts beside the files, and not by running either. As strict. The seeds, rates, spans, budgets, sites and
+**Checked by a reviewing model that did not write the change,** by reading the old scripts beside the files, and not by running either. As strict. The seeds, rates, spans, budgets, sites and
 all twenty faults' times and victims agree, and so do the gateways that each load prefers. The checker is told of no fault whenever there is a timetable, so no wipe is
 softened into a kill and no outage excuses a wait. Two differences were not listed. The gateways of a scenario are siblings, which is part of the system under test: `--operators`
 separates them. And a small run compares ledgers account by account, where the scripts used a fingerprint, which is stricter.
@@ -316,7 +316,7 @@ impatient wallets, and now run under the reserve, as do the other tests with a t
 background, and the validator starts again when that is done. The impatient wallets' waits are unchanged, and their timers go off in the same order, but a turn of the load's loop now takes in news for 5 ms at most.
 Every run now also fails if a validator that lost data never recovered.
 
-**Checked by the same reviewer.** As strict. In `crates/lab/tests` no old test's rate, span, seed or assertion was loosened, and each that this section names passes the old values.
+**Checked by the same reviewing model.** As strict. In `crates/lab/tests` no old test's rate, span, seed or assertion was loosened, and each that this section names passes the old values.
 The two that now run under the reserve have a slightly different load, and the same assertions.
 
 ## A spent disk budget no longer ends the process
@@ -324,7 +324,7 @@ The two that now run under the reserve have a slightly different load, and the s
 |---|---|---|
 | `without_checkpoints_it_warns_and_then_stops_with_nothing_lost`, in `cli/tests/validator/budget.rs` | `with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost` | It asserted the exit, which is now a bug. The load, the budget and the warning are the same. The same transfers must settle everywhere and survive a restart, but now with no exit and with the budget left as it was |
 
-**Checked by a reviewer who did not write the change.** As strict. It no longer asks for the exit, and asks for everything else without an operator's help.
+**Checked by a reviewing model that did not write the change.** As strict. It no longer asks for the exit, and asks for everything else without an operator's help.
 
 ## A liar that forges, and a stream that breaks off
 
@@ -334,7 +334,7 @@ The two that now run under the reserve have a slightly different load, and the s
 | `http/tests/serving.rs`, `a_new_stream_evicts_the_idlest`: the evicted answer ends | The same name: it ends with an error | The load and the limit are the same. A clean end let part of a merchant's statement pass for the whole. |
 | The merchant's `an_expired_invoice_never_becomes_paid` (not a fault test): a late payment expired the invoice | The same name: the invoice is expired first | Late money no longer closes an invoice, which was a bug. The test covers three cases in place of one. |
 
-**Checked by a reviewer who did not write the change.** As strict. The seeds and the checks are the same, and any change to the code changes a seed's run. The second is stricter. The third lost the case in which
+**Checked by a reviewing model that did not write the change.** As strict. The seeds and the checks are the same, and any change to the code changes a seed's run. The second is stricter. The third lost the case in which
 late money expires an open invoice, which was the bug.
 
 ## One queue replaced the overload rules
@@ -356,7 +356,7 @@ and "p99 within a second" had to be asked of something else: of the time that it
 | `a_second_vote_takes_back_nothing…` | The test sends the second vote itself, since the gateway no longer asks for one. | It is the same vote, and the nine receipts must still verify. |
 | `at_full_load_a_large_committee_gets_a_batch…` | A quorum votes. Before, 67 of 100 were dark. | It tests the pace, which a full window now stops. The assertions are the same. |
 
-**Checked by a reviewer who did not write the change.** Loads, liars and round trips are unchanged in every row. Three rows are weaker, and the design forces it.
+**Checked by a reviewing model that did not write the change.** Loads, liars and round trips are unchanged in every row. Three rows are weaker, and the design forces it.
 
 | Row | Verdict |
 |---|---|
@@ -378,9 +378,9 @@ By the change's own writer.
 |---|---|---|
 | `in_a_stall_only_the_liar_that_refused_is_sent_a_transfer_twice` | `in_a_stall_no_validator_is_sent_a_transfer_twice` | It had not failed. It still let the liar be sent a transfer five times, for appeals that no longer exist. The stall and the liars are the same, and everyone must now be sent each transfer exactly once, which implies the two assertions that went. |
 
-**Checked by a reviewer who did not write the change,** by reading the difference. Stricter. The stall, the liars and the count of confirmed transfers are the same. The two assertions that went
+**Checked by a reviewing model that did not write the change,** by reading the difference. Stricter. The stall, the liars and the count of confirmed transfers are the same. The two assertions that went
 could fail only on a batch that was sent again, and any such batch now fails the test. The check that the liar answers each batch with a vote went too, but it tested only the test's own liar.
-A second reviewer, who compared them separately, agrees.
+A second reviewing model, who compared them separately, agrees.
 
 ## A payment that settles through a later one's receipt now has its own
 [The reasons](incidents/attacking-the-new-receipts.md).
@@ -391,15 +391,15 @@ A second reviewer, who compared them separately, agrees.
 | The tests and the simulator's check that read a page's `incomplete` | The same names | They read `unlisted`, which is above zero where that was set. Two now check the amount too |
 | protocol `the_longest_run_is_written_and_held_once` | The same name | The last receipt alone is longer by one path. The limit on the whole bundle is unchanged |
 
-**Checked by a reviewer who did not write the change,** by reading the difference. The first is stricter: in the same scene it demands the payment, where it accepted a gap. The second is stricter too, since the
+**Checked by a reviewing model that did not write the change,** by reading the difference. The first is stricter: in the same scene it demands the payment, where it accepted a gap. The second is stricter too, since the
 simulator now excuses only a transfer within the stated amount, and two traps demand that amount exactly. The third still demands an exact size, which grew by just the new field.
-A second reviewer, who compared them separately, agrees.
+A second reviewing model, who compared them separately, agrees.
 
 ## Anyone may follow a feed
 An indexer is a stranger, and now asks `Follow` and `Fetch`. `bad_input_is_refused_and_changes_nothing` used `Follow` as its example
 of a request that only validators may make. It now uses `Report`, and still demands `Forbidden`. It had not failed.
 
-**Checked by a reviewer who did not write the change.** It was weaker, and is now as strict. `Report` is refused a second time where it is routed, so the test would have
+**Checked by a reviewing model that did not write the change.** It was weaker, and is now as strict. `Report` is refused a second time where it is routed, so the test would have
 passed with no list of validators' requests at all. It now also sends `Proofs`, which only that list refuses. A new test floods a validator with a stranger's `Follow` and `Fetch`.
 
 ## Amounts have a name, links are signed, and the export is gone
@@ -412,7 +412,7 @@ By the change's own writer. [The reasons](decisions/naming-a-shop.md), and [for 
 | Two messages in `cli/tests/{wallet,stakes}.rs` | The same names | They expect the asset's name too |
 | Three tests of `lantern export`, in `cli/tests/{books,candour}.rs` | None | They had not failed. The command is gone |
 
-**Checked by a reviewer who did not write the change,** by reading the difference. As strict, after one repair. The faults, waits and sums are the same, the demo's test demands two more refusals, and
+**Checked by a reviewing model that did not write the change,** by reading the difference. As strict, after one repair. The faults, waits and sums are the same, the demo's test demands two more refusals, and
 the two messages are longer. The helper for a balance had become a pattern in which the point matched any character, and anything could follow. It now takes the exact amount, and one word at most.
 Two of the export's tests asked that a crash or a change of source neither lose nor repeat a transfer, and that a repeat or a forgery be noticed. The indexer's `losses.rs` and `sources.rs` ask that of its successor.
 The third asked that a gap be admitted, as `holes_are_named_exactly…` now does, but with scripted validators where it had a real one that had lost its disk.
@@ -426,7 +426,7 @@ The third asked that a gap be admitted, as `holes_are_named_exactly…` now does
 | `a_wallet_restored_from_its_phrase_does_not_send_a_refund_again` | It loses the send log as well as the outbox. |
 | The tests' gateway | It has the stream, since payouts go as runs. Given a transfer for a slot that is decided, it answers with the winner's receipt, where its handler panicked. Every test now ends by checking that it was never sent two transfers for one slot. |
 
-**Checked by a reviewer who did not write the change.** The first two are as strict: each still demands an exact list or count, and the second loses more. The gateway was weaker, and is now as strict.
+**Checked by a reviewing model that did not write the change.** The first two are as strict: each still demands an exact list or count, and the second loses more. The gateway was weaker, and is now as strict.
 Its last check compared only the transfers that it had been sent, so the service could sign for a slot that the owner had already used by hand, and pass. Such a transfer now fails the test, unless it
 was sent before the slot was decided.
 
@@ -434,7 +434,7 @@ was sent before the slot was decided.
 [The reasons](runs/half-a-second.md#floods-that-three-liars-could-not-show). The unit test `in_calm_a_lone_peer_gets_enough_to_catch_up` demanded half a core for one peer. That generosity was the fault, so it now demands 6%,
 and a new test demands that a third of the committee get no more than 13%. The tests in which a laggard must catch up are unchanged.
 
-**Checked by an examiner who did not write the change. It is not as strict.** A lone peer's floor fell eightfold, to just what the new constant gives, and the new cap on liars tests another thing. It is a change of
+**Checked by a model that did not write the change. It is not as strict.** A lone peer's floor fell eightfold, to just what the new constant gives, and the new cap on liars tests another thing. It is a change of
 policy, made to mend a failed fault run, and the old test only restated the old policy. But its name claimed that the share is enough to catch up, and no test now claims that at a high load. Four validators are the hard case, since a laggard
 has the fewest peers there. So the examiner ran this once on `260a6af`, and the laggard made up 4.5 million transfers in 8.1 s, with no promise broken:
 
@@ -446,14 +446,14 @@ So the change may stand. The ten-minute outage in `scenarios/absence.toml` was n
 [The reasons](runs/half-a-second.md#a-deadlock). `a_gateway_that_the_rules_are_behind_on_holds_up_only_itself` had not failed. It verified a large message and kept it, which no longer counts. It now also passes that
 message to the rules' queue, as a verifying thread does. Its assertions are the same.
 
-**Checked by an examiner who did not write the change,** by reading it. As strict. The message and both assertions are the same, and it now takes the real path to the rules. If it were not counted there, the
+**Checked by a model that did not write the change,** by reading it. As strict. The message and both assertions are the same, and it now takes the real path to the rules. If it were not counted there, the
 gateway would not be held, and the first assertion would fail.
 
 ## Unit tests that followed their code out of the safety core
 [The reasons](decisions/safety-core.md). None had failed, and none is a fault test. In `d0948a7`, the unit tests of proofs of equivocation, live locks, `has_settled`, the history, parked bytes, records' weights, rows
 and the bound on forgotten transfers went from `crates/safety` to `validator-rules/src/replica/`. This page then said that they kept their assertions, but for two.
 
-**Checked by a reviewer who did not write the change. That was untrue, and they were not as strict.** The reviewer found the first four rows below. Someone who had not written the change then compared
+**Checked by a reviewing model that did not write the change. That was untrue, and they were not as strict.** The reviewing model found the first four rows below. A model that had not written the change then compared
 every test on both sides of that commit, assertion by assertion, and found the others. Each is restored. Tests are in `replica/tests/`, unless a row says otherwise.
 
 | What `d0948a7` lost | What restores it |
@@ -475,17 +475,17 @@ every test on both sides of that commit, assertion by assertion, and found the o
 
 Three tests in `node/src/verify/tests.rs` lost the words *letter*, *carrier* and *fine* from their names. Only names changed in that file.
 
-**The repair was checked by a reviewer who wrote none of it. It is as strict.** The reviewer extracted all 86 tests of the safety core from before `d0948a7`, and compared each with its successor, by
+**The repair was checked by a reviewing model that wrote none of it. It is as strict.** The reviewing model extracted all 86 tests of the safety core from before `d0948a7`, and compared each with its successor, by
 reading. 46 are the same text. In the other 40, every assertion is still made: in that test, or in one that took over the part whose code moved. No seed, count or limit differs. The tests were not run against planted bugs.
 
 ## A read's balance is a median of its own
 `db3dcf3`. Two of the protocol's vectors now expect another balance: 7 for 6 with "four witnesses", and 1 for 0 with "credited is raised". Neither had failed.
 
-**Checked by a reviewer who did not write the change. Stricter.** Both figures were worked out by hand from the new rule, and are still demanded exactly, as are the counters. There is one more vector, and the test of liars has
+**Checked by a reviewing model that did not write the change. Stricter.** Both figures were worked out by hand from the new rule, and are still demanded exactly, as are the counters. There is one more vector, and the test of liars has
 two more lies and bounds the balance too.
 
 ## The scenarios of the last checks
-Three changes were made to `scenarios/full-size.toml` and `upgrade.toml` before the check at full size first ran. **Each was checked by a reviewer who did not write it,** by reading the difference.
+Three changes were made to `scenarios/full-size.toml` and `upgrade.toml` before the check at full size first ran. **Each was checked by a reviewing model that did not write it,** by reading the difference.
 
 | Change | Verdict |
 |---|---|
@@ -497,20 +497,20 @@ Three changes were made to `scenarios/full-size.toml` and `upgrade.toml` before 
 [The reasons](incidents/attacking-the-last-changes.md#the-second-round). `near_the_budget_it_stops_voting_until_a_checkpoint_comes` had not failed. It gained one assertion, that `/ready` does not answer 200 while batches are refused.
 The gateway's scripted validators gained a role and two settings, which are off in every older test.
 
-**Checked by a reviewer who did not write the change. Stricter.** No line of an older test was removed or altered, and the new settings default to what was fixed before.
+**Checked by a reviewing model that did not write the change. Stricter.** No line of an older test was removed or altered, and the new settings default to what was fixed before.
 
 ## The indexer's rows are read with the final ledgers
 [`upgrade.toml` failed](runs/the-last-check.md#on-the-last-code-it-failed-and-the-test-was-wrong) because the lab summed the indexer's rows, stopped it, and compared the sum with ledgers that it read later. Validators had settled 25 more transfers
 meanwhile. Since `26f5920`, `state` starts the indexer again on the same database, and reads its rows in the same step as the ledgers.
 
-**Checked by an examiner who did not write the change,** by reading it, and then ran once. As strict. No limit, time, workload or seed changed. The sum must still equal a validator's ledger exactly, and a run without the rows fails.
+**Checked by a model that did not write the change,** by reading it, and then ran once. As strict. No limit, time, workload or seed changed. The sum must still equal a validator's ledger exactly, and a run without the rows fails.
 The extra start could let an indexer fill a hole. But before it, the indexer must still hold as many transfers as had settled, with no confirmed one missing, and none twice. That count can still fail wrongly, if a transfer settles just as it is taken.
 
 ## The indexer's rows lie between two counts
 [The reasons](bugs/J18-three-faults-of-the-tests.md). The lab's trial of an indexer required its rows to equal what validators had settled before the rows were read. Now it asks validators again afterwards, and the rows must lie
 between the two counts. If nothing settles meanwhile, that is the old rule. No confirmed transfer may be missing and none repeated, as before, and `merge` still compares the rows with a ledger exactly.
 
-**Checked by a reviewer who did not write the change.** As strict on a network at rest, by reading. The lower bound is the old one, and no limit or workload changed. If `k` transfers settle between the counts, up to `k` invented rows could
+**Checked by a reviewing model that did not write the change.** As strict on a network at rest, by reading. The lower bound is the old one, and no limit or workload changed. If `k` transfers settle between the counts, up to `k` invented rows could
 pass for them. The old rule failed a right indexer in just that case, so it could not tell them apart either.
 
 ## Three wallet tests follow the wallets' fixes
@@ -524,13 +524,13 @@ None had failed before the fixes. No assertion was removed or loosened.
 
 The merchant's fake committee also changed. A read now gives as `next` one past the sender's last settled slot, and not the count of them, since one of its tests settles a later slot alone.
 
-**Checked by a reviewer who did not write the changes, by reading. As strict.** The first test still demands that every shown transfer is finished before one is signed, and the refusal that it now skips has a test of its own.
+**Checked by a reviewing model that did not write the changes, by reading. As strict.** The first test still demands that every shown transfer is finished before one is signed, and the refusal that it now skips has a test of its own.
 The second keeps its assertions, and its gateway now does what it says. The third compares the same receipt, as it came over HTTP, so padding would still fail it. A real read's `next` is one past the last settled slot too.
 
 ## TypeScript's fake gateway and indexer
 They changed with the wallets' fixes, in `test/support/fake.ts`.
 
-| Change | Verdict, by a reviewer who did not write it, by reading |
+| Change | Verdict, by a reviewing model that did not write it, by reading |
 |---|---|
 | The ledger takes `POST /v1/receipts`, and keeps the receipt. | As strict. No older test sent one there. |
 | A read can say `undecided`, and the indexer can serve single receipts. | As strict. Both are off unless a test asks, and the answers are then what they were. |
@@ -541,19 +541,19 @@ An indexer that has not caught up now answers 503 where it said 404, and marks i
 Now "not yet" for a transfer that it has shown is right only after a fault of that indexer's, and for at most 60 s with a quorum. A 404 is wrong, as before. The check also searches for the transfer by its reference, and holds that list
 to the same rule. At the end the indexer must not be `incomplete`. No limit, timing or seed changed, and the indexers get one more request beside each lookup.
 
-**Checked by a reviewer who did not write the change.** Stricter. Every answer that failed before still does, and a 503, which was ignored, now can. We added one "not yet" from before any fault to the record of a run,
+**Checked by a reviewing model that did not write the change.** Stricter. Every answer that failed before still does, and a 503, which was ignored, now can. We added one "not yet" from before any fault to the record of a run,
 and `D71/denies` broke. The first indexer has a fault every minute or so, so its allowance covers most of a default run. There it is the check at the end that has teeth.
 
 ## The outside check names each validator's witness
 A validator now keeps a witness outside its store (V1). The check sets `witness` to a file beside the store, if the build has that setting, so that it can take the file away in the new acts that reboot. In every older act the file
 stays, as it would in its default place, which is in memory. No older act, limit or check changed.
 
-**Checked by a reviewer who did not write the change.** As strict, by reading the setting and its removal. But the check therefore never runs the witness's default place, which one test of real processes does.
+**Checked by a reviewing model that did not write the change.** As strict, by reading the setting and its removal. But the check therefore never runs the witness's default place, which one test of real processes does.
 
-A second reviewer agrees. Every older act copies, damages or deletes only `store`, and the budget is measured there, so the witness is left alone as it would be in memory.
+A second reviewing model agrees. Every older act copies, damages or deletes only `store`, and the budget is measured there, so the witness is left alone as it would be in memory.
 So the older acts with an old disk now test the witness, and only `reboot-old-disk` tests the peers' check.
 
-The reviewer also compared the whole check, and the list of promises, with those of the outside testing. The list differs by one link and by D81 to D94, which are new. No check was dropped, and no default, limit, act or draw
+The reviewing model also compared the whole check, and the list of promises, with those of the outside testing. The list differs by one link and by D81 to D94, which are new. No check was dropped, and no default, limit, act or draw
 from the seed changed. The default run gains `D83/memory`, and the search above.
 
 ## An indexer now mends the damage that two tests only waited for
@@ -564,9 +564,9 @@ words, and it is then mended. In `mending.rs` the same changes (an amount, a rec
 Three tests in `searches.rs` now wait until the indexer says that it is not incomplete, before they ask for a statement, the volume or a receipt that does not exist. `an_indexer_that_starts_late_gets_from_an_archive_what_the_others_have_pruned` shares its set-up
 with a new test, and also waits for that.
 
-**Checked by a reviewer who did not write the changes. As strict.** Each old harm is still done, and must now also be mended. With the check of pieces taken out, or other parts of the repair, every test in `mending.rs` failed.
+**Checked by a reviewing model that did not write the changes. As strict.** Each old harm is still done, and must now also be mended. With the check of pieces taken out, or other parts of the repair, every test in `mending.rs` failed.
 The waits in `searches.rs` come before unchanged assertions, and `candour.rs` tests what is answered meanwhile.
-A second reviewer found one gap: the old test emptied the whole table of keys or proofs, and the new ones only one batch's rows. `the_loss_of_all_keys_or_all_proofs_is_found_and_mended` does that again.
+A second reviewing model found one gap: the old test emptied the whole table of keys or proofs, and the new ones only one batch's rows. `the_loss_of_all_keys_or_all_proofs_is_found_and_mended` does that again.
 
 ## The merchant's send log holds more, and its books say when they do not know
 [M4](bugs/M4-restore-forgets-what-was-acknowledged.md) and [K6](bugs/K6-answers-before-catching-up.md) changed what these tests in `crates/merchant/tests/service` set up. None had failed before.
@@ -580,7 +580,7 @@ A second reviewer found one gap: the old test emptied the whole table of keys or
 | `books_of_the_second_version…` | The version that is too new is 6, and not 5. |
 | The helper `withdraw` | It asks again on `catching_up`. |
 
-**Checked by a reviewer who did not write the change. As strict, with two repairs.** `lose_entries` leaves the log as the old tests had it, and their assertions are unchanged. Where a payout had to stay unsigned, it must now be refused, and still
+**Checked by a reviewing model that did not write the change. As strict, with two repairs.** `lose_entries` leaves the log as the old tests had it, and their assertions are unchanged. Where a payout had to stay unsigned, it must now be refused, and still
 stay unsigned during the halt. The two repairs: the failover test looked at what gateways had seen without first lingering, as the old one did, so it lingers again. And the test of a cut-off instance no longer had
 that instance take a payout, so it now asserts the refusal.
 
@@ -588,8 +588,8 @@ that instance take a payout, so it now asserts the refusal.
 `a_service_with_no_send_log_keeps_its_invoices_through_a_restore` was expected to fail, for [K5](bugs/K5-forgotten-invoices.md). Such settings are now refused, and `a_service_without_the_key_never_runs_without_a_send_log` takes its place.
 The fake gateway can also stall its subscribers, which no older test asks of it.
 
-**Checked by a reviewer who did not write the change.** As strict, by reading. The old test could only fail, and its settings no longer start. Its assertions stay in `a_service_without_the_key_keeps_its_invoices_through_a_restore`.
-A second reviewer agrees, for `lantern merchant`. The new one shows that `init` gives both databases a log, and that settings without one are refused.
+**Checked by a reviewing model that did not write the change.** As strict, by reading. The old test could only fail, and its settings no longer start. Its assertions stay in `a_service_without_the_key_keeps_its_invoices_through_a_restore`.
+A second reviewing model agrees, for `lantern merchant`. The new one shows that `init` gives both databases a log, and that settings without one are refused.
 A program that builds its `Config` by hand can still leave the log out, as the bug's page says, and no test shows that any more.
 
 ## Fences allow for a gateway's clock
@@ -602,7 +602,7 @@ A program that builds its `Config` by hand can still leave the log out, as the b
 
 `lies-in-recovery` also reports the deepest transfer that it has seen, in one case of six where it reported nothing. After [V9](bugs/V9-late-rival.md), none of the 200 seeds with hoarders happened to reach `report_refused`, which that test requires. The seeds are unchanged.
 
-**Checked by a reviewer who did not write the change.** As strict. Each bound moved by exactly Δ, and the unit test still pins it to the millisecond. A fence that is only W old is now tried in
+**Checked by a reviewing model that did not write the change.** As strict. Each bound moved by exactly Δ, and the unit test still pins it to the millisecond. A fence that is only W old is now tried in
 `a_liars_fence_stops_no_batch_that_is_within_both_bounds`. The liar gained a lie, and kept one case in six with an empty report.
 
 ## Old disks meet a witness
@@ -613,18 +613,18 @@ A program that builds its `Config` by hand can still leave the log out, as the b
 - Of the tests that came with outside testing, those that rebooted beside `f` dark or mute validators now set `trust_disk`, since the timeout is gone from the default. The ignored one, with 614,400 locks, is now a smaller one with 8,192.
   The replay of the runbook's remedy for a fast clock ended early once its first vote was refused, so it now asserts that refusal. The test of a hung disk waits for `/health` to fail, and not for 20 s.
 
-**Checked by a reviewer who did not write the change.** As strict, but for the test of a hung disk, whose 20 s had become 90. The reviewer put that limit back. The reboot and the witness that goes back keep the peers' check
+**Checked by a reviewing model that did not write the change.** As strict, but for the test of a hung disk, whose 20 s had become 90. The reviewing model put that limit back. The reboot and the witness that goes back keep the peers' check
 under test, and to refuse the early vote is more than the runbook's replay demanded. The control `payments_go_on_if_the_clock_was_never_wrong` went too, and showed nothing that its twin does not.
 
-The reviewer also added three seconds' cut to `a_restart_asks_again_of_a_peer_that_has_recovered_since_it_reported`, which [passed without its fix](bugs/V8-lost-feed.md#the-independent-attack), and now fails without it.
+The reviewing model also added three seconds' cut to `a_restart_asks_again_of_a_peer_that_has_recovered_since_it_reported`, which [passed without its fix](bugs/V8-lost-feed.md#the-independent-attack), and now fails without it.
 
-**A second reviewer checked those two changes. Both are stricter.** The hung disk has its 20 s again, and every round still checks that no vote leaves. The lost feed keeps its limit and its assertions, and was seen to fail without its fix.
+**A second reviewing model checked those two changes. Both are stricter.** The hung disk has its 20 s again, and every round still checks that no vote leaves. The lost feed keeps its limit and its assertions, and was seen to fail without its fix.
 
 ## Scripted validators' clocks are ten seconds ahead, and not 35,000 years
 [The reasons](bugs/G2-ready-with-a-slow-clock.md). `a_validator_that_turns_batches_down_does_not_count_as_voting_until_it_votes_again` set validators' clocks to `1 << 50`, only so that they would not count as behind.
 A clock over a minute ahead of the gateway's now counts as not voting too. So they are set ten seconds ahead. Nothing else in the test changed.
 
-**Checked by a reviewer who did not write the change. As strict.** No assertion or wait differs, and the test still needs validators to count as voting before and after the refusal, so the new clocks hide nothing.
+**Checked by a reviewing model that did not write the change. As strict.** No assertion or wait differs, and the test still needs validators to count as voting before and after the refusal, so the new clocks hide nothing.
 
 ## Shares of a busy validator
 [The reasons](bugs/L3-attackers-take-the-processor.md). Three things changed in `node`'s unit tests, and one in the simulator's liars.
@@ -634,34 +634,34 @@ A clock over a minute ahead of the gateway's now counts as not voting too. So th
 - The test of shedding gained a case, that a peer's batch is not shed, and its name says so.
 - The liar that stalls now lets its questions about the time through. Without them it could no longer join, and so listed nothing.
 
-Verdict, by someone who did not write them: as strict. The shares are pinned as exactly as before, and the old limits on debts hold unchanged for a validator at the full load. Shedding is tested for one more class. The liar that stalls can do more than it could.
+Verdict, by a model that did not write them: as strict. The shares are pinned as exactly as before, and the old limits on debts hold unchanged for a validator at the full load. Shedding is tested for one more class. The liar that stalls can do more than it could.
 
 ## Two tests of lopsided logs became one
 `a_stranger_cannot_stop_the_network_by_filling_two_logs` in `validator/standstills.rs` was dropped as a copy of `a_stranger_that_fills_two_logs_of_four…` in `validator/lopsided.rs`, which took over its restart of every validator.
 
-Verdict, by someone who did not make the change: the attack is the same, but the merged test no longer asked for a payment *before* the restart, as it once had. That is back.
+Verdict, by a model that did not make the change: the attack is the same, but the merged test no longer asked for a payment *before* the restart, as it once had. That is back.
 After the restart it is stricter than the dropped one, since it needs a checkpoint at both victims and the votes of all four. The dropped one's reserve of 10 played no part in the attack.
 
 ## The open half of L5 has 22 validators, and not 7
 `nor_do_they_if_the_follower_is_busy` is expected to fail, and with seven it no longer did. [The reason](bugs/L5-sitting-on-fetches.md#the-independent-attack). Its limit and its workload are unchanged.
 
-**Checked by a reviewer who did not write the change.** The limit is the same, and it still fails at it. But the case of seven, which now passes, was no longer run, so it could have broken again unseen.
+**Checked by a reviewing model that did not write the change.** The limit is the same, and it still fails at it. But the case of seven, which now passes, was no longer run, so it could have broken again unseen.
 It is back as a test that must pass. The expected text, "it took", is now one that only this test has.
 
 ## A power cut on one machine is also a reboot
 `scripts/one-machine` lost what a victim had not synced, but all its machines share `/dev/shm`. So a validator would have found its witness after a power cut, and skipped the doubting start that a real one makes (V1).
 The cut now also deletes the files that its victims had open in memory. That is stricter. No scenario, limit or time changed, and the change was made before any run of the new code.
 
-**Checked by a reviewer who did not write the change.** Stricter, by reading. The cut only deletes more, and a validator keeps its witness open, so it is found.
-A second reviewer agrees, and adds that one that is already down when the power goes keeps its witness, as every victim did before. This is the script's only difference from that of the outside testing, and its four scenarios are the same to the byte.
+**Checked by a reviewing model that did not write the change.** Stricter, by reading. The cut only deletes more, and a validator keeps its witness open, so it is found.
+A second reviewing model agrees, and adds that one that is already down when the power goes keeps its witness, as every victim did before. This is the script's only difference from that of the outside testing, and its four scenarios are the same to the byte.
 
 ## Outside testing's cases against gateways were rewritten
-They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A reviewer who did not write that change compared them, and ran all 20 originals once against the fixed code. Nineteen passed.
+They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A reviewing model that did not write that change compared them, and ran all 20 originals once against the fixed code. Nineteen passed.
 
 | Tests | Change | Verdict |
 |---|---|---|
 | A flood of questions about a frozen account, on real processes | It wanted one answer of four, and not ten of ten | **Weaker, and it hid a bug.** The original failed, with three of ten. [The gateway is mended](bugs/J8-questions-about-a-frozen-account.md), and the test has its first timing and assertion again. |
-| Preflights, idle HTTP/2 connections, and long receipts | A fifth to two fifths of the connections, smaller budgets, and a half or a quarter of the memory allowed | About as strict on memory, and each also needs a payment to succeed. **Weaker on time:** beside long receipts that payment no longer had only 3 s. It then came back with an excuse, if a second gateway was slow too. That would also have excused an attack that slows the validators, so a reviewer made it a plain 3 s again. The payment took at most 0.15 s in eight runs, four of them beside twelve busy loops on four cores. |
+| Preflights, idle HTTP/2 connections, and long receipts | A fifth to two fifths of the connections, smaller budgets, and a half or a quarter of the memory allowed | About as strict on memory, and each also needs a payment to succeed. **Weaker on time:** beside long receipts that payment no longer had only 3 s. It then came back with an excuse, if a second gateway was slow too. That would also have excused an attack that slows the validators, so a reviewing model made it a plain 3 s again. The payment took at most 0.15 s in eight runs, four of them beside twelve busy loops on four cores. |
 | Forgers, on real processes | Replaced by two unit tests of the lane | Narrower, since it measures no process. But it bounds the lane exactly. The original passed. |
 | A shop's feed with long receipts | 7 validators and not 31, and a reader that stops for 3 s and not one at 4 Mbit/s | Different. It wants all 48 payments once each on one connection, where the original wanted one. It no longer reaches the longer time to write, which now has its own test. |
 | A swollen vote, and a hostile first gateway | Shared set-up. The liars wait 2 s after their frames, and not 5 | As strict. The limits are the same. |
@@ -675,22 +675,22 @@ They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A re
 `a_damaged_blob_does_not_cost_a_validator_its_votes` had not failed. But it paid once and waited for a checkpoint, as a test of audits did that then failed now and then. Both now share one set-up, which pays again if no checkpoint comes.
 Its assertions are the same, and the count of settled transfers is still exact.
 
-**Checked by a reviewer who did not write the change.** As strict, by reading. Before each damage, every voter must hold one checkpoint that is newer than all earlier payments. The damage, the restarts and the refusals are the same.
-A second reviewer agrees. The first checkpoint need no longer hold all 2,000 transfers, but it must be a real one, so its blobs are needed. The second must hold more than had settled before it,
+**Checked by a reviewing model that did not write the change.** As strict, by reading. Before each damage, every voter must hold one checkpoint that is newer than all earlier payments. The damage, the restarts and the refusals are the same.
+A second reviewing model agrees. The first checkpoint need no longer hold all 2,000 transfers, but it must be a real one, so its blobs are needed. The second must hold more than had settled before it,
 so it is still later than validator 0's. All voters must now hold the same one.
 
 ## The overtaken download pays until its checkpoint comes
 `a_download_that_is_overtaken…` in `validator/standstills.rs` failed once in its set-up. Its log showed one checkpoint, and then none for 90 s. It needs one that holds over 4,000 of a round's 24,000 transfers.
 If a cut falls just before that, the rest are too few to make another due, and the network is right to make none. It now pays another round in that case. Its goal, its faults and its assertion are unchanged.
 
-**Checked by a reviewer who did not write the change.** As strict, by reading. The goal is the same number, and each wait has its old limit. It pays again only after a new checkpoint that falls short, so a network that makes none still fails.
+**Checked by a reviewing model that did not write the change.** As strict, by reading. The goal is the same number, and each wait has its old limit. It pays again only after a new checkpoint that falls short, so a network that makes none still fails.
 
 ## The tests of dripped checkpoints take the committee's size
 The helpers in `sim/tests/drips.rs` were for four validators, and now also serve [a test with ten](bugs/X4-dripped-checkpoint.md#the-independent-attack). With four they do what they did. No limit or assertion changed.
 
 The fixes of X4, X5, R1 and J4 themselves changed no older test or scenario. They only added to the simulator, and its new modes are off by default.
 
-**Checked by a reviewer who did not write the change.** As strict, by reading. With four, the peers are still 1 to 3 and the liar is 3, and the loop ends on the same condition.
+**Checked by a reviewing model that did not write the change.** As strict, by reading. With four, the peers are still 1 to 3 and the liar is 3, and the loop ends on the same condition.
 
 ## The audit's test pays again after an empty checkpoint
 `one_liar_cannot_make_an_audit_fail` timed out once in its set-up, where it paid one batch and waited for a checkpoint that holds some of it. A cut can come when the batch is logged and not yet settled. The checkpoint then rightly holds
@@ -701,12 +701,12 @@ checkpoint, and the test certifies 1,000 transfers itself. It then passed 108 ti
 
 The overall limit and every assertion are kept. It gained one: nobody asks the liar for a state that it alone shows ([I13](bugs/I13-a-checkpoint-nobody-holds.md)). The audit is then run again with only one honest validator up, so that the liar's checkpoint is still tried, and must give way.
 
-**Checked by a reviewer who did not write the change.** As strict, by reading. The liar keeps its five private checkpoints, and the audit now has two honest validators beside it where it had three, and then one.
+**Checked by a reviewing model that did not write the change.** As strict, by reading. The liar keeps its five private checkpoints, and the audit now has two honest validators beside it where it had three, and then one.
 Paying again would excuse a checkpoint that is missed, but that is set-up here.
-A second reviewer agrees. The preference for the common checkpoint would have left the fall-back untested, but the second audit asserts that the liar's was tried.
+A second reviewing model agrees. The preference for the common checkpoint would have left the fall-back untested, but the second audit asserts that the liar's was tried.
 
 ## Changes to harnesses that had no entry
-A reviewer who wrote none of them read every line that was changed or removed in a test, liar, harness or checker since `8fbde3f`. These had no entry above. No older scenario or planted bug changed, and the only tests newly ignored are those that `scripts/test-clickhouse` runs.
+A reviewing model that wrote none of them read every line that was changed or removed in a test, liar, harness or checker since `8fbde3f`. These had no entry above. No older scenario or planted bug changed, and the only tests newly ignored are those that `scripts/test-clickhouse` runs.
 
 | Change | Verdict, by reading |
 |---|---|
@@ -728,25 +728,25 @@ A reviewer who wrote none of them read every line that was changed or removed in
 ## A validator that withholds its votes
 `a_validator_that_withholds_its_votes_does_not_count_as_voting` was expected to fail, for [G2](bugs/G2-ready-with-a-slow-clock.md), and now passes. With the fix, its one payment became one a second, and validators' clocks went from 30 s ahead to 55.
 
-**Checked by a reviewer who did not write the change.** More batches make such a validator easier to notice, so the one payment is back, and it passes. The clocks must stay ahead for a longer test. It also gained a check that the validator counts again.
+**Checked by a reviewing model that did not write the change.** More batches make such a validator easier to notice, so the one payment is back, and it passes. The clocks must stay ahead for a longer test. It also gained a check that the validator counts again.
 
 ## Locks that take half of a budget are now finished
 `so_are_locks_that_take_half_of_it`, in `traps/standstills.rs`, was expected to fail ([J4](bugs/J4-cramped-seeds.md)), and now must pass. Its set-up and its check are the same, split into functions. A new test that is expected to fail shows what is left.
 
-**Checked by a reviewer who did not write the change.** Stricter, by reading. The budget, the 60 payments and the 100 turns are the same.
+**Checked by a reviewing model that did not write the change.** Stricter, by reading. The budget, the 60 payments and the 100 turns are the same.
 
 ## The lab's spoiler lays in its stock over a liar's links
 The attacker of `spoiled-turns` and `spoiled-turns-far` asked for its votes as a stranger. Unless it was done in 700 ms, the limit on a stranger's open locks could refuse it, and the run ended with no attack made.
 It now asks under the key of a dark validator, which it already signed with. The stock, its delivery as a stranger, the timing of that and the scenario files are unchanged.
 With it, [`spoiled-turns` shows L2 again](bugs/L2-spoiled-turns.md#with-real-processes).
 
-**Checked by a reviewer who did not write the change.** As strict, by reading. The attack can no longer be refused before it begins. It no longer shows whether a stranger could lay in that stock.
+**Checked by a reviewing model that did not write the change.** As strict, by reading. The attack can no longer be refused before it begins. It no longer shows whether a stranger could lay in that stock.
 
 ## The test of an audit that writes off too much tries many timings
 `an_audit_does_not_write_off_what_came_after_it_began` had not failed. But it paid at one fixed moment, and once audits began sooner (K11) it passed even with G1's fix taken out.
 It now tries 230 timings, and its liar has one loss where it cried gap for 3 s. The assertion is the same, and it fails again with that fix taken out.
 
-**Checked by a reviewer who did not write the change.** Stricter, by reading, since the old case no longer reached its bug. A liar that cries gap for a while is in `a_loss_that_goes_on_for_a_moment_is_audited_again`.
+**Checked by a reviewing model that did not write the change.** Stricter, by reading, since the old case no longer reached its bug. A liar that cries gap for a while is in `a_loss_that_goes_on_for_a_moment_is_audited_again`.
 
 The same change made `whatever_happens_a_payment_is_shown_or_followed_by_a_gap` wipe several feeds at once, and asked for over 10 runs of 200 without a gap, where it had asked for over 50. The faults are harder, but that is **weaker** against false gaps.
 So the old faults and the old limit are back beside it, in `and_many_see_no_gap_if_feeds_are_lost_one_at_a_time`.
@@ -765,22 +765,22 @@ Two tests replace it. `with_one_dark_a_first_start_needs_nobody…` is the same 
 The simulator's `--reboots` now also takes and restores copies of a validator that is down or has not joined, which it used to spare.
 `container.rs` expects the compose file's second volume, and now also asks that a first start finds the word of its `init`.
 
-**Checked by a reviewer who did not write the change,** by reading. The old test demanded what is unsafe, so no test as strict in that respect can be right. Its payment is still demanded, without the reboot and after `lantern trust`, and the two that were expected to fail have the same bodies.
+**Checked by a reviewing model that did not write the change,** by reading. The old test demanded what is unsafe, so no test as strict in that respect can be right. Its payment is still demanded, without the reboot and after `lantern trust`, and the two that were expected to fail have the same bodies.
 
 ## A subscription's cursor holds a place for each gateway
 `the_feed_moves_on_from_a_liar_and_keeps_none_of_its_words`, in `client/tests/sdk/client.rs`, and the test of a feed among liars in `client.test.ts`, compared the cursor with the lead gateway's.
 It is now a list that begins with that ([Z48](bugs/Z48-a-stored-cursor-hides-a-payment.md)). The first expects the list, and the second compares its first part. Nothing else changed.
 
-**Checked by a reviewer who did not write the change,** by reading. As strict. The first still demands one exact cursor, which holds nothing of the liar's. The second stops at the same places, and demands the same receipts and failures.
+**Checked by a reviewing model that did not write the change,** by reading. As strict. The first still demands one exact cursor, which holds nothing of the liar's. The second stops at the same places, and demands the same receipts and failures.
 
 ## The paused purchase of depth, in TypeScript
 "a purchase of depth that was paused…", in `live/network.test.ts`, paused one client's `stake`. A call now uses a copy of its client ([Z43](bugs/Z43-a-call-outlasts-its-timeout.md)), so the test would have passed with no pause.
 It now pauses the method of the class, and checks that it did.
 
-**Checked by a reviewer who did not write the change,** by reading. Stricter. The assertion is the same, and it can no longer pass without the pause.
+**Checked by a reviewing model that did not write the change,** by reading. Stricter. The assertion is the same, and it can no longer pass without the pause.
 
 ## A last reading of the repairs, and of what stayed narrower
-By a reviewer who wrote none of them. Five tests had been made strict again by their own reviewers, in `537dc98`, `17eb089` and `693570f`. These verdicts are by reading those commits.
+By a reviewing model that wrote none of them. Five tests had been made strict again by their own reviewing models, in `537dc98`, `17eb089` and `693570f`. These verdicts are by reading those commits.
 
 | Repair | Verdict |
 |---|---|
@@ -806,7 +806,7 @@ It has the same set-up, and also takes that instance's witness away. It now requ
 Three helpers stand for events that the new witness would see differently ([Z50](bugs/Z50-snapshot-of-the-whole-machine.md)). `tear_last_entry` leaves the witness as that crash would. `lose_entries` leaves a log of version 4, which had none. `lose_outbox` loses the machine's witnesses too.
 No other test's body changed. The outside check gives its nodes a `RUNTIME_DIRECTORY`, so that the witness is deleted with the run.
 
-**Checked by a reviewer who did not write the change,** by reading. As strict. The old test could pass only by signing while a cancellation was out of reach. The new one keeps its last check, and adds that nothing is sent meanwhile.
+**Checked by a reviewing model that did not write the change,** by reading. As strict. The old test could pass only by signing while a cancellation was out of reach. The new one keeps its last check, and adds that nothing is sent meanwhile.
 Each helper leaves the witness as its event would. The check's `RUNTIME_DIRECTORY` is outside the two folders that its old disks take back, as a unit's is, and changes no limit, timing or draw.
 
 ## The merchant's tests always have a send log, and outlast a stall
@@ -817,14 +817,14 @@ No assertion, limit or timing changed.
 - `a_leader_whose_send_log_fails_lets_another_send` deleted the leader's log. If the machine then stalled for two seconds, the other instance rightly waited for that log, and the test hung. The log is now moved to where only the other can read it. It fails for the leader just as before.
 - The outside check counts the new answer `may_be_forgotten` as it does a 404. Otherwise `D3/invoice-forgotten` would pass although the invoices are lost.
 
-**Checked by a reviewer who did not write the change,** by reading. As strict.
+**Checked by a reviewing model that did not write the change,** by reading. As strict.
 A blank log leaves the feed as the only way back, as no log did. The witnesses that are written by hand keep their marks and their seal.
 The moved log is read only after a stall, so the other instance must still take over without it. The outside check would otherwise have dropped the new answer unrecorded. It still fails on a lost invoice, and on that answer where nothing was lost.
 
-That reviewer then changed two helpers, and no assertion. `with_a_survivor` also waits for the log's note of the absence, which now comes second ([Z107](bugs/Z107-an-absence-across-a-pause.md)).
+That reviewing model then changed two helpers, and no assertion. `with_a_survivor` also waits for the log's note of the absence, which now comes second ([Z107](bugs/Z107-an-absence-across-a-pause.md)).
 The set-up of `a_signature_that_was_made_before_a_pause_waits_too` is shared with a new test.
 
-Verdict: as strict, says an independent reviewer, by reading. The note used to come before the commit, so the old wait implied it, and the three tests start from the same state as before.
+Verdict: as strict, says an independent model, by reading. The note used to come before the commit, so the old wait implied it, and the three tests start from the same state as before.
 The shared set-up freezes at the same request, since every request contains the empty string. Its sleeps and assertions are the same.
 The fix itself opens a moment between its two writes. A survivor that is paused or killed just then waits for the other instance, which costs only time. These tests do not cover that moment.
 
@@ -832,7 +832,7 @@ The fix itself opens a moment between its two writes. A survivor that is paused 
 `a_burst_does_not_take_a_small_store_over_its_budget` was expected to fail ([K12](bugs/K12-burst-over-budget.md)), and now must pass, with the same body. So must `a_damaged_base_does_not_cost_a_validator_its_votes` ([V7](bugs/V7-damaged-blob.md)).
 `layers.rs` lists the new module `room`, and the driver's test starts its pruner before its writer. No assertion changed.
 
-**Checked by a reviewer who did not write the change,** by reading the commits. Stricter. Both tests only lost their `should_panic`, and the other two changes touch no assertion.
+**Checked by a reviewing model that did not write the change,** by reading the commits. Stricter. Both tests only lost their `should_panic`, and the other two changes touch no assertion.
 
 ## The stock that fills a log is made of batches
 The three tests in `traps/overdrafts.rs` filled logs with the receipts of a long run, which are [no longer logged by their square](bugs/L6-run-logged-by-its-square.md). Their stock is now a batch for each length of the run, which takes 96 bytes a transfer and not 56.
@@ -847,14 +847,14 @@ The single sliding run could no longer make a checkpoint due, because of the fix
 `a_payout_that_was_paused_does_not_pay_what_another_copy_paid_meanwhile`, in `cli/tests/restoring.rs`, and `a_payout_that_stops_midway_does_not_say_that_nothing_was_signed`, in `client/tests/sdk/copies.rs`, stand for `lantern payout`, which calls `Wallet::in_order`. They did not call it.
 Without it, their 4,096 rows now take a round trip each ([Z42](bugs/Z42-a-pending-row-pays-again.md)). The second still passed, in 43 s on a loaded machine. Both now call it, and nothing else changed.
 
-Verdict: as strict, says an independent reviewer. `in_order` only narrows what a wallet reviews, so it makes neither easier to pass. Both fail if the review before each run is taken out.
+Verdict: as strict, says an independent model. `in_order` only narrows what a wallet reviews, so it makes neither easier to pass. Both fail if the review before each run is taken out.
 
 ## An audit after a cut that falls within a payout
 `an_audit_adds_a_checkpoint_up_to_the_supply`, in `cli/tests/books.rs`, paid 100 rows, and waited for a checkpoint that held exactly those. A cut may fall within the payout, and an idle network makes no further checkpoint.
 It waited in vain in 2 runs of 16 on a loaded machine, with a checkpoint that held the first row, which now goes alone ([Z42](bugs/Z42-a-pending-row-pays-again.md)).
 It now pays 100 more after each checkpoint that lacks some. It still demands one that holds exactly what was paid, within the same time.
 
-Verdict: the old test was wrong, and the new one is as strict, says an independent reviewer. A validator counts its log's growth from when it begins to build a state, so rows that it had by then, but that the cut left out, make no checkpoint due.
+Verdict: the old test was wrong, and the new one is as strict, says an independent model. A validator counts its log's growth from when it begins to build a state, so rows that it had by then, but that the cut left out, make no checkpoint due.
 The wait recurred once in over 100 fresh networks, with three rows left out. Every validator had installed that checkpoint, and none proposed another. The case with one row in the checkpoint did not recur, and is explained only by reading the code.
 A network that had stopped making checkpoints still fails the new test, which pays again only after a new one.
 
@@ -862,14 +862,14 @@ A network that had stopped making checkpoints still fails the new test, which pa
 `an_indexer_is_filled_by_two_archives_that_each_lack_a_stretch` kept each archive down for a while, so that it would skip those receipts. An archive [now fetches them](bugs/K3-every-indexer-is-down.md), so the test failed its own check that each lacks some.
 Each now comes back as an ordinary validator with a large budget, and is then made an archive again. The workload and every assertion are the same.
 
-**Checked by a reviewer who did not write the change.** As strict. The old set-up relied on the very gap that was mended. The runs and the last check are the same, and it still asserts that no one validator exports them all, so the indexer must combine both.
+**Checked by a reviewing model that did not write the change.** As strict. The old set-up relied on the very gap that was mended. The runs and the last check are the same, and it still asserts that no one validator exports them all, so the indexer must combine both.
 An archive that comes back as itself is now in `an_archive_that_was_down_fetches…`, which only lost its `should_panic`.
 
 ## The control for flagged reads needs no hidden receipt
 [The reasons](bugs/Z5-a-control-with-nothing-to-spoil.md). The outside check spoils each record to see that `P8/undecided` can fail, and could not do so if no hidden receipt had been read. It now makes one up in that case, in the spoilt copy only.
 The check itself, and the control for a record that has such a read, are unchanged.
 
-Verdict: as strict, says an independent reviewer, who read it and ran its test. A real hidden read is still taken first. The made-up one goes only into a copy, since each list is capped before it is spoilt.
+Verdict: as strict, says an independent model, who read it and ran its test. A real hidden read is still taken first. The made-up one goes only into a copy, since each list is capped before it is spoilt.
 The check must still count more breaks on that copy than on the record, and the test shows that it does not if nothing is spoilt. No limit, timing, workload or draw changed.
 
 ## A look at the disk that could never count every byte
@@ -891,11 +891,11 @@ The test no longer shows by the way that a signature can come within a second, w
 [The reasons](bugs/Z34-a-cursor-skipped-its-backlog.md). `return_after_reboots`, in `gateway-rules/tests/gateway/feed.rs`, floods a gateway with invented cursors. Unmarked ones are now soon read from the start together, so `nor_if_hundreds_of_invented_cursors_came_first` no longer showed Z33's remainder.
 An attacker would add the mark, so the test now does. The places, their number, the timing and the assertions are unchanged, and it fails again for the stated reason.
 
-Verdict: as strict, says an independent reviewer, who read the change and did not run it. The invented places parse to the same numbers, and a marked place takes the path that every place took before.
+Verdict: as strict, says an independent model, who read the change and did not run it. The invented places parse to the same numbers, and a marked place takes the path that every place took before.
 So all three cases with invented cursors put the same load on the gateway, against the same assertions. A flood of unmarked cursors takes a new path, which this test does not cover.
 
 ## An audit of every older test, at `8379158`
-By an independent reviewer, who wrote none of the code, and by reading. It covers each line that a test, a test module or a harness of `8fbde3f` has lost, each line that was added inside such a test, and the changes to the liars and the simulator's judge.
+By an independent model, who wrote none of the code, and by reading. It covers each line that a test, a test module or a harness of `8fbde3f` has lost, each line that was added inside such a test, and the changes to the liars and the simulator's judge.
 It also covers the bodies of the newer tests, from `41281c3` on.
 
 **No test was found weakened without an entry, so none was restored.** Three older tests are gone by name, and each has its entry above: two of the indexer's audit, and the one of shedding. No older scenario changed, and no planted bug lost a line.
@@ -917,19 +917,19 @@ The lab's examiner (`examine/voter.rs`) demands silence of a validator that has 
 `Full` replaces only `Voting`: `a_validator_is_shown_as_full_only_once_it_has_caught_up`, in `sim/tests/traps/reboots.rs`, shows that one with no room still says that it is joining, doubting or recovering, and refuses to answer.
 The examiner now treats `Full` as it treated the same validator before that phase existed. It demands silence in every other phase, and still holds a full validator to its locks, its positions and what it had lost.
 
-Verdict: the old examiner was wrong, and the new one is as strict, says an independent reviewer, by reading. A validator says `Full` only if it is voting and busy, which `8fbde3f` showed as `Voting`.
+Verdict: the old examiner was wrong, and the new one is as strict, says an independent model, by reading. A validator says `Full` only if it is voting and busy, which `8fbde3f` showed as `Voting`.
 So silence is demanded in just the states in which it was then, and in `Doubting` too.
 
-**A second reviewer agrees,** by reading. The old test was wrong, and the new one is as strict. `Full` is reported in one place, and only if `is_voting`, so P10 never asked silence of it.
+**A second reviewing model agrees,** by reading. The old test was wrong, and the new one is as strict. `Full` is reported in one place, and only if `is_voting`, so P10 never asked silence of it.
 The same validator said `Voting` at `8fbde3f`, and was not held to silence then. Any phase that is added later is held to it, and the checks of P2 and P3 never depended on the phase.
 
 ## A query that never had its turn
 The tests in `indexer/tests/indexer/omissions.rs` ask by nine routes at once, and took any answer but status 503 or a right one for a wrong one. With five copies of `no_answer_leaves_out…` at once on starved ClickHouse servers,
 some queries waited 5 s for their turn, and got the documented status 429. Such a query is now sent again, for up to the usual 90 s. It counts as neither an answer nor a refusal. The harms, the routes and the assertions are unchanged.
 
-Verdict: as strict, says an independent reviewer, by reading. Status 429 is neither a wrong answer nor a refusal for damage. Each query must still end in one of the two outcomes that were allowed.
+Verdict: as strict, says an independent model, by reading. Status 429 is neither a wrong answer nor a refusal for damage. Each query must still end in one of the two outcomes that were allowed.
 
-**A second reviewer agrees,** by reading. The old test was wrong: it called a documented refusal a wrong answer, and one client may run only two of its nine queries at once.
+**A second reviewing model agrees,** by reading. The old test was wrong: it called a documented refusal a wrong answer, and one client may run only two of its nine queries at once.
 The new one is as strict on what it tests. A 429 carries no history, each route must still answer rightly in the end, and every other status is judged as before. It no longer fails on a wait of 5 s for a turn, which nothing promises against.
 
 ## A commit that spans a pause is now put back, and three tests lose the log's tail
@@ -940,33 +940,33 @@ Two tests replace it. They freeze the same commit, and the one before it, and ha
 `what_an_old_disk_may_have_forgotten_is_not_denied`, `a_repeated_request_does_not_revive_a_cancelled_payout` and `books_that_need_what_a_send_log_once_lost_halt` need records to be lost, which [the tail](bugs/Z50-snapshot-of-the-whole-machine.md) now brings back. So each deletes the tail, as a reboot in these tests does too. Their assertions are unchanged.
 Two set-ups look for a lineage that begins with `awaited` ([Z111](bugs/Z111-two-reboots-halt.md)), and that of Z102's tests gives up after ten tries, where it had no limit.
 
-Verdict: as strict, says an independent reviewer, by reading. The old test only pinned the bug. The new ones demand that a payout which is called cancelled is never sent, and that one which may be signed is not called so, and both end with a payment.
+Verdict: as strict, says an independent model, by reading. The old test only pinned the bug. The new ones demand that a payout which is called cancelled is never sent, and that one which may be signed is not called so, and both end with a payment.
 Deleting the tail leaves each of the three tests with the loss that it had. The case with the tail has its own test, and a set-up that gives up now fails.
 
 ## A lock's earliest time is 1
 [The reasons](bugs/Z6-a-third-rival-after-a-reboot.md). The plain model of locks, in `safety/src/state/locks/tests.rs`, expected a vote in an older batch to set a lock's time to 0. Zero now means that the lock was adopted, so it expects 1.
 No batch at or below a fence gets a vote, so none is earlier, and each report still holds such a lock. The draws, and the exact comparison of every lock, are unchanged.
 
-Verdict: as strict, says an independent reviewer, by reading. One constant of the model follows the code's, and every lock is still compared exactly.
+Verdict: as strict, says an independent model, by reading. One constant of the model follows the code's, and every lock is still compared exactly.
 
 ## An archive that had to be behind for eight minutes
 `an_archive_that_waited_in_vain_catches_up_though_payments_go_on`, in `sim/tests/installing.rs`, asserted that the archive was still behind after 480 s, which is [Z3](bugs/Z3-a-liar-keeps-an-archive-waiting.md) itself, and gave it 200 s more.
 It must now install within 30 s of payments, be level 5 s later, and be level after each of the same twelve checkpoints. The set-up and the last payment are unchanged.
 
-Verdict: stricter, says an independent reviewer, by reading. The one assertion that went demanded the bug. It must be level at 35 s, not 680, and the old test passed only if it was level in the end.
+Verdict: stricter, says an independent model, by reading. The one assertion that went demanded the bug. It must be level at 35 s, not 680, and the old test passed only if it was level in the end.
 
 ## The default budget, less its leeway
 `at_the_full_load_the_default_budget_outlasts_liars_turns_for_years`, in `node/src/config.rs`, now counts only the part of the budget that is for ordinary use, against the same ten years.
 In `traps/leeway.rs`, the set-up of the three older tests was split in two functions, so that a new test can share it. Their budget, load, limits and assertions are unchanged.
 
-Verdict: as strict, says an independent reviewer, by reading. Fifteen sixteenths of 17 GiB is a little less than the old 16, against the same ten years. For the three older tests the scale is 1, and the ordinary part is the whole budget.
+Verdict: as strict, says an independent model, by reading. Fifteen sixteenths of 17 GiB is a little less than the old 16, against the same ten years. For the three older tests the scale is 1, and the ordinary part is the whole budget.
 
 ## A connection that was silent while its test signed
 `one_connections_asks_reach_the_rules_in_order`, in `validator/abuse.rs`, failed once on a loaded machine, and its output was lost. It connected, and only then signed 6,000 transfers. A validator rightly hangs up after 4 s of silence.
 With the test's process stopped for most of the time, it failed with a broken pipe. It now signs first, and sends heartbeats while it waits, and passes under the same treatment.
 A validator may also shed a stranger's batches that have waited for a second. If it sheds all twelve, there is no order to judge, and they are sent again. The first round with a vote decides, and any refusal but `Busy` now fails the test. The asks are unchanged.
 
-Verdict: the old test was wrong, and the new one is as strict on order, says an independent reviewer, by reading. It blamed the validator for a hang-up and for shedding, which are both documented. That the lost failure was one of these is likely, and not shown.
+Verdict: the old test was wrong, and the new one is as strict on order, says an independent model, by reading. It blamed the validator for a hang-up and for shedding, which are both documented. That the lost failure was one of these is likely, and not shown.
 The same twelve asks go in one write, and votes out of order are never tried again. Other refusals, which used to pass, now fail. It is looser in one way: a vote must come within 90 s, and not in the first round.
 
 ## The spoiler's record had gaps
@@ -978,13 +978,13 @@ Rivals, padding and stock that was never delivered are still not recorded, so an
 It also waits for its connections, and asks again for votes that it did not get. If it loses the race for a batch's locks, it records those senders as equivocators and takes others, up to four times, where it used to end the run.
 The scenarios, the parts, their timing and the checker are unchanged.
 
-Verdict: the old record was wrong, and the new one is as strict, says an independent reviewer, by reading. Every transfer that had to settle still must, and more. The only ones newly allowed in a ledger were really signed and sent.
+Verdict: the old record was wrong, and the new one is as strict, says an independent model, by reading. Every transfer that had to settle still must, and more. The only ones newly allowed in a ledger were really signed and sent.
 A batch is used only if it passes the old check of its votes, and a new one of its rivals'. The run still fails unless as many are put by as before. Only a lost batch's rivals are recorded, and those senders did equivocate.
 
 ## No limit on rebuilding among 100 validators
 `scenarios/third-size-one-machine.toml` passed although a validator that had lost its disk took 231 s to vote again ([R1](bugs/R1-starved-laggard.md)). It now has one more limit, `rebuild_s` of at most 180. Nothing else in it changed.
 
-Verdict: stricter, says an independent reviewer, by reading. The old file was not wrong, but too lax. One limit was added, and the seed, faults, load and other limits are the same. A figure that is absent misses the limit.
+Verdict: stricter, says an independent model, by reading. The old file was not wrong, but too lax. One limit was added, and the seed, faults, load and other limits are the same. A figure that is absent misses the limit.
 `rebuild_s` times how long a wiped validator takes to settle as much as the others, so it does not by itself show that it votes again.
 
 ## A new folder that was to pay blind
@@ -994,33 +994,33 @@ No fix at the gateway could pass it, and a wallet could only by signing without 
 `a_new_folder_pays_while_a_stranger_floods_the_gateway_with_long_lists` makes the real flood, wants ten answers in at most twelve tries, and then a new folder's payment. It fails without the fix.
 The old setting is now `a_new_folder_signs_nothing_while_its_account_information_is_withheld`, which wants `unanswered`, and that only the next payment is made.
 
-Verdict: the old test was wrong, and the new pair is as strict on what can be asked, says an independent reviewer, by reading. It demanded a signature with no word of the account from anyone, which is unsafe.
+Verdict: the old test was wrong, and the new pair is as strict on what can be asked, says an independent model, by reading. It demanded a signature with no word of the account from anyone, which is unsafe.
 The first new test still demands the new folder's payment, under a real flood that it shows to have used up the ration. That payment has the usual timeout, not 4 s, but the count of tries holds the gateway to prompt answers. The second pins the refusal, and the exact balance.
 
 ## Tests of a fix that was undone
 [Z72](bugs/Z72-a-liar-fences-out-a-slow-link.md#tests)'s fix was undone, and the four tests that came with it and served only it were removed. A fifth required slow batches to add 9 to 10.6 s to a recovery, and now allows 0.6 s. The bug's original test is unchanged.
 
-Verdict: sound, says an independent reviewer, by reading. The four tested only the put-off, which is gone, and the fifth's upper limit fell. The bug's own test is still expected to fail.
+Verdict: sound, says an independent model, by reading. The four tested only the put-off, which is gone, and the fifth's upper limit fell. The bug's own test is still expected to fail.
 
 ## A rare path that 200 seeds reached by luck
 `hoarders_break_no_promise…`, in `sim/tests/seeds.rs`, failed once Z72's fix was undone. No promise broke, but none of its 200 seeds reached `report_refused`, as had happened after V9. Seven of the next eight blocks of 50 seeds do reach it.
 The same 200 worlds must still keep every promise, and reach the other two paths. The seeds that follow are run, 50 at a time and up to 600, and must keep every promise too.
 Three of these sweeps, counting the first 200 as one, must reach `report_refused`.
 
-**Checked by a reviewer who did not write the change.** The test was wrong, and the system was not. Of seeds 0 to 999, 28 reach the path with Z72's fix and 28 without it, and none breaks a promise.
+**Checked by a reviewing model that did not write the change.** The test was wrong, and the system was not. Of seeds 0 to 999, 28 reach the path with Z72's fix and 28 without it, and none breaks a promise.
 Among the first 200, only seed 136 did with the fix, so the test hung on one world's timing. Undoing the fix did not touch the check that refuses a report, and `a_report_with_a_lock_that_no_honest_validator_can_hold_is_refused_whole` tests it directly.
-The first replacement was looser: it took one seed in 600, where the old test asked for one in 200. The reviewer made it three in 600, and it is now as strict. It runs 350 seeds, and passes.
+The first replacement was looser: it took one seed in 600, where the old test asked for one in 200. The reviewing model made it three in 600, and it is now as strict. It runs 350 seeds, and passes.
 
 ## A forger whose endorsements did no harm any more
 The planted bug `endorsement-not-verified` was no longer caught by `forged_endorsements_stop_no_checkpoint`. That forger's endorsements are dated at the end of time, and are now dropped for that alone.
 The test is unchanged, and still runs. In `planted-bugs.toml` its place is taken by `nor_do_forged_endorsements_that_are_dated_now`. The bug's edit and its other test are as before.
 
-Verdict: the old test was blunted, and the new arrangement is as strict, says an independent reviewer, by reading. A forgery dated in the future is forgotten before the next endorsement is added or signed, so it masks nothing.
+Verdict: the old test was blunted, and the new arrangement is as strict, says an independent model, by reading. A forgery dated in the future is forgotten before the next endorsement is added or signed, so it masks nothing.
 The new ones claim the first instant of a turn, which outranks any true endorsement in it, and are at most a second early. The new test watches one honest validator, where the old one watches six,
-but the same forgeries go to all six, and the old test still runs. The reviewer did not run it with the bug planted.
+but the same forgeries go to all six, and the old test still runs. The reviewing model did not run it with the bug planted.
 
 ## A second audit, from `8379158` to `f38c1b5`
-By an independent reviewer, who wrote none of that code, and by reading. It covers each line that a test, a harness, a liar, a scenario or a planted bug lost, and the short additions inside them. `check/`, `scripts/` and `.ci/` did not change.
+By an independent model, who wrote none of that code, and by reading. It covers each line that a test, a harness, a liar, a scenario or a planted bug lost, and the short additions inside them. `check/`, `scripts/` and `.ci/` did not change.
 
 **No test was found weakened without an entry, so none was restored.** One test is gone by name, and one scenario gained a limit. Both have entries above. The newly ignored tests are eight that need ClickHouse, which `scripts/test-clickhouse` runs. These changes had no entry:
 
@@ -1039,9 +1039,9 @@ By an independent reviewer, who wrote none of that code, and by reading. It cove
 It now exports the skipped stretch, as a real indexer does, and only if the page tells it to. The faults, the timing and the assertion are unchanged, and it fails without the fix. It also asserts that the next page does not say so again. The case without a restart still may not export.
 The indexer's scripted validators now set `needs` as real ones do, whatever checkpoint is claimed.
 
-Verdict: the old stand-in was wrong, and the new one is as strict, says an independent reviewer, by reading. A real indexer has always exported what a feed skips. This one does so only when told, and only that stretch, so it is no help without the fix.
+Verdict: the old stand-in was wrong, and the new one is as strict, says an independent model, by reading. A real indexer has always exported what a feed skips. This one does so only when told, and only that stretch, so it is no help without the fix.
 Every receipt must still be had. The scripted validators withhold their entries in just the cases in which they did before.
-A second reviewer agrees, and saw it fail with the validator's part of the fix undone.
+A second reviewing model agrees, and saw it fail with the validator's part of the fix undone.
 
 ## A liar whose cut came too soon
 `one_liar_cannot_make_an_audit_fail` could stall in its set-up, and fail after 90 s with "two signatures". With 24 copies on one core, two stalled. The liar delivered 1,000 transfers, and sent an empty cut in its next turn.
@@ -1050,9 +1050,9 @@ With the delivery aimed at 350 ms before the turn, all of 8 runs lost that turn,
 
 The liar now lets a whole turn pass before its cut. Load can only lengthen that wait. The aimed runs then passed 8 of 8, and those on one core 24 of 24, and none lost a turn. The limits, the audits and the assertions are unchanged.
 
-Verdict: the old set-up was wrong, and the new one is as strict, says an independent reviewer, by reading. It needed honest signers to take up a cut on an idle network with little new log, which nothing promises.
+Verdict: the old set-up was wrong, and the new one is as strict, says an independent model, by reading. It needed honest signers to take up a cut on an idle network with little new log, which nothing promises.
 Only the moment of the liar's cut moved, and that is before the fault under test begins. The liar must still get both signatures on a checkpoint that it alone holds, and every audit is judged as before.
-A second reviewer agrees. A liar can do the same to a real network, but gains only that one burst does not count towards the next checkpoint. `a_cut_that_brings_back_the_old_checkpoint_only_puts_off_the_next`, in the simulator's traps, does it to two signers and to all three. With the liar then silent, payments go on, and twelve of them bring a checkpoint that holds the burst.
+A second reviewing model agrees. A liar can do the same to a real network, but gains only that one burst does not count towards the next checkpoint. `a_cut_that_brings_back_the_old_checkpoint_only_puts_off_the_next`, in the simulator's traps, does it to two signers and to all three. With the liar then silent, payments go on, and twelve of them bring a checkpoint that holds the burst.
 By reading, the same burst cannot be undone twice, and a disk that is short of room calls for a checkpoint whatever was counted.
 
 ## The overtaken download pays on for a validator that missed a checkpoint
@@ -1060,11 +1060,11 @@ By reading, the same burst cannot be undone twice, and a disk that is short of r
 By design, one missed checkpoint is not downloaded, and an idle network makes no other. The test waited for it all the same. It now goes on paying while it waits for such a validator. Its goal, its limits, its faults and its assertion are unchanged.
 It passed once afterwards. The miss itself was not brought about again.
 
-Verdict: the old set-up was wrong, and the new one is as strict, says an independent reviewer, by reading. Nothing promises that every validator has each checkpoint of an idle network.
+Verdict: the old set-up was wrong, and the new one is as strict, says an independent model, by reading. Nothing promises that every validator has each checkpoint of an idle network.
 The added payments all come before the paused validator is resumed, so they only leave it further behind. Every peer must still have moved on twice, and it must then catch up with no payment to help it.
 
 ## The second audit, carried on to `50cf3db`
-By the same reviewer, and by reading. Three changed tests have their entries above. Nothing was weakened, and these had no entry:
+By the same reviewing model, and by reading. Three changed tests have their entries above. Nothing was weakened, and these had no entry:
 
 | Change | Verdict |
 |---|---|
@@ -1078,18 +1078,18 @@ By the same reviewer, and by reading. Three changed tests have their entries abo
 [The reasons](bugs/Z150-no-download-to-interrupt.md). The outside check's act `download-interrupted` could not be played if the first checkpoint was too small to be worth fetching. It now pays on until a checkpoint is 30,000 transfers ahead of the laggard.
 It still refuses to go on unless a download is under way. The fault, the limits and the checks are unchanged.
 
-Verdict: the old act was wrong, and the new one is as strict, says an independent reviewer, by reading. It stopped before its fault, when the laggard rightly began no download. The laggard is now further behind, and all that follows its start is the same.
-A second reviewer agrees, by reading. The new loop only adds payments before the fault, and has a bound. If it runs out and no download begins, the act still fails.
+Verdict: the old act was wrong, and the new one is as strict, says an independent model, by reading. It stopped before its fault, when the laggard rightly began no download. The laggard is now further behind, and all that follows its start is the same.
+A second reviewing model agrees, by reading. The new loop only adds payments before the fault, and has a bound. If it runs out and no download begins, the act still fails.
 
 ## Fewer tests at once on the current ClickHouse engine
 `scripts/test-clickhouse` runs two of the searches' tests at once on that engine, where it ran eight. It takes one query at a time, so on a loaded machine the tests starved each other.
 
-Verdict: as strict, says an independent reviewer, by reading. Each test has its own indexer and database, and keeps its load, limits and assertions. The two real servers still take eight at once, and the current engine now runs more tests.
+Verdict: as strict, says an independent model, by reading. Each test has its own indexer and database, and keeps its load, limits and assertions. The two real servers still take eight at once, and the current engine now runs more tests.
 
 ## `exported` lists one account, and the store has one more record
 `50cf3db` changed two older tests for [Z160](bugs/Z160-an-archive-stops-looking.md). The function `exported`, in `sim/tests/installing.rs`, now leaves out every sender but account 0. `records_keep_their_bytes`, in `golden.rs`, has a sample of `StillMissing`.
 
-Verdict: both are as strict, says an independent reviewer. In each older test that calls `exported`, only account 0 pays, so the filter drops nothing, and repeats are still counted. The new tests ask for the first and the last of the other senders' receipts by slot.
+Verdict: both are as strict, says an independent model. In each older test that calls `exported`, only account 0 pays, so the filter drops nothing, and repeats are still counted. The new tests ask for the first and the last of the other senders' receipts by slot.
 The files of `store-5` differ from those of `store-4` only by the new record's line, and no older file changed.
 
 ## Tests of the demo and of the browser wallet wait for what lags
@@ -1104,7 +1104,7 @@ The files of `store-5` differ from those of `store-4` only by the new record's l
 | The SDK's `browser.test.ts` | The test with an indexer waits for the row of its last payment, and then for "Complete". |
 | `scripts/lib.sh` | `free_port` prefers ports above the ephemeral range. |
 
-Verdict: as strict, says an independent reviewer, by reading. Each old test looked once at something that no document says is immediate, and each assertion still follows its wait. No step is tried twice.
+Verdict: as strict, says an independent model, by reading. Each old test looked once at something that no document says is immediate, and each assertion still follows its wait. No step is tried twice.
 The explorer's test now lets the indexer keep pace with pruning, which it never set out to race, and also demands an exact count.
 
 ## Four faults of set-ups that showed only now and then
@@ -1117,19 +1117,19 @@ The explorer's test now lets the indexer keep pace with pruning, which it never 
 | The merchant's `Shop::funded` | It also waits until its payment is in the send log. |
 | Two in the lab's `machines.rs`, one in its `scenario.rs`, and `siblings.rs` | They reserve their ports. |
 
-Verdict: as strict, says an independent reviewer, by reading. The indexer's old test had a validator get back, at the same indexes, what it had pruned. A loss with no archive at all is still in `rows_whose_proof_is_put_back_by_hand_are_taken_in_again`.
+Verdict: as strict, says an independent model, by reading. The indexer's old test had a validator get back, at the same indexes, what it had pruned. A loss with no archive at all is still in `rows_whose_proof_is_put_back_by_hand_are_taken_in_again`.
 The pocketed run's set-up is repeated only if a voter refuses for a rival or a settled slot, which is right once the rival has spread. It gives up after 90 s, and the faults and all their assertions run once. The other two only add a wait or a reservation.
 
 ## The SDK's live test waits until paused validators have stopped
 [The reasons](bugs/Z217-tests-that-look-too-soon.md). "A restored wallet finishes a transfer that no quorum has signed" sends `SIGSTOP` to two validators, as before. On Linux it now waits, for up to 20 s, until the kernel says that both have stopped, and then submits. Its limits and assertions are unchanged.
 
-Verdict: as strict, says an independent reviewer, by reading. Sending a signal does not stop a process at once, and a vote in that moment is no fault. If the wait runs out, the test goes on as it used to.
+Verdict: as strict, says an independent model, by reading. Sending a signal does not stop a process at once, and a vote in that moment is no fault. If the wait runs out, the test goes on as it used to.
 
 ## The overtaken download no longer needs a fast disk
 [The reasons](bugs/Z223-a-test-that-needed-a-fast-disk.md). In `a_download_that_is_overtaken_by_newer_checkpoints_moves_on_to_them`, the three validators that make the checkpoints are first restarted with syncs that return at once.
 Its first wait for a checkpoint looks at all three, and not only at validator 0. Each must still hold one beyond the goal before the test goes on. The payments, the turns, the pause and the last assertion are unchanged, and so is the validator under test.
 
-Verdict: as strict for the download, says an independent reviewer, by reading. The old set-up could take 6 s over a state in a turn of 1.5 s, where [the design](../docs/design.md#turns) promises no checkpoint.
+Verdict: as strict for the download, says an independent model, by reading. The old set-up could take 6 s over a state in a turn of 1.5 s, where [the design](../docs/design.md#turns) promises no checkpoint.
 The download must still have begun before the pause, and all three peers must still pass two more goals. Their checkpoints are no longer synced, which this test never looked at.
 
 ## G4's open test could not have passed
@@ -1142,11 +1142,11 @@ It now has 1 GiB, which gives the tables no more room. Its requests, its asserti
 | 64 MiB | Hung up on | Timed out | Hung up on, after 10 s |
 | 256 MiB, 512 MiB, 1 GiB, 4 GiB | Hung up on | Passed | Passed |
 
-Verdict: stricter, says an independent reviewer, by reading. The tables' places follow from `connections` alone, so more `bytes` cannot hide the bug. It takes away a second cause of the same message.
+Verdict: stricter, says an independent model, by reading. The tables' places follow from `connections` alone, so more `bytes` cannot hide the bug. It takes away a second cause of the same message.
 
 ## Changes that had no entry
 
-An independent reviewer read every change to a test from `3287250` to `14838ae`. No scenario, planted bug or file of `check/` changed.
+An independent model read every change to a test from `3287250` to `14838ae`. No scenario, planted bug or file of `check/` changed.
 
 | Change | Verdict |
 |---|---|
@@ -1158,50 +1158,50 @@ An independent reviewer read every change to a test from `3287250` to `14838ae`.
 
 [The reasons](bugs/Z258-an-opening-time-that-is-yet-to-come.md). `an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice` came with that fix. It keeps its body, and now shows the open bug.
 
-Verdict: right, says an independent reviewer, who ran it both ways. Its body is unchanged, and it stops failing when Z244's fix is put back. But then a paid invoice expires, which is worse than a hold.
+Verdict: right, says an independent model, who ran it both ways. Its body is unchanged, and it stops failing when Z244's fix is put back. But then a paid invoice expires, which is worse than a hold.
 It no longer guards anything: it shows an open bug, which the README lists.
 
 ## No turn begins during the tests that must have no checkpoint
 [The reasons](bugs/Z224-a-test-that-failed-on-the-hour.md). Three tests in `cli/tests/validator/budget.rs` had turns of exactly an hour. Theirs are now up to a few milliseconds shorter, so that the present one has half an hour left. Nothing else changed.
 
-Verdict: as strict, says an independent reviewer, by reading. The tests always meant that no turn begins, and a checkpoint on the hour was right. For 100,000 moments of the next ten years, the rule took under 10 ms off the hour.
+Verdict: as strict, says an independent model, by reading. The tests always meant that no turn begins, and a checkpoint on the hour was right. For 100,000 moments of the next ten years, the rule took under 10 ms off the hour.
 
 ## Two tests of Z248 are no longer expected to fail
 [The reasons](bugs/Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md). They are `nor_does_a_read_that_outlasts_the_call` and TypeScript's "keep a lock that was shown…". On a loaded machine, the hurried call's 1.5 s may end before any lock is shown.
 So each now repeats that call while the outbox is empty, up to 20 and 30 times, as their older sibling does. Each still fails without its fix. The TypeScript one also checks that both payments settle.
 
-Verdict: as strict, says an independent reviewer. A repeat only gives the wallet another chance to be shown the lock. Each repeat must fail, and the last check is the one that was expected to fail. With the fixes taken out, both tests used up their tries and signed a rival.
+Verdict: as strict, says an independent model. A repeat only gives the wallet another chance to be shown the lock. Each repeat must fail, and the last check is the one that was expected to fail. With the fixes taken out, both tests used up their tries and signed a rival.
 Both passed 60 runs of 60, as did the new `nor_if_the_slot_before_the_lock_has_only_just_settled`: 20 at once, 20 with pauses of up to 2.2 s at random moments, and 20 crowded onto one to three cores. That test cannot turn on speed: its hurried call never gets a second read, and forgets the lock wherever its time ends.
 
 ## The unmarked ordinary store has pruned before it is killed
 [The reasons](bugs/Z264-a-test-that-killed-before-the-first-prune.md). `an_unmarked_archive_within_the_budget_is_not_pruned_by_a_start_without_its_settings` now waits until validator 0 has pruned its first segment. Its payments, its limits and its assertions are unchanged.
 
-Verdict: as strict, says an independent reviewer. Nothing asked of the archive has changed, and the test now also fails if an ordinary store never prunes. The name that it waits on is the one that the store gives its first segment.
+Verdict: as strict, says an independent model. Nothing asked of the archive has changed, and the test now also fails if an ordinary store never prunes. The name that it waits on is the one that the store gives its first segment.
 It no longer meets, by chance, an unmarked ordinary store that is overdue for its first prune. That is refused on purpose, since nothing tells it from the archive that this same test wants refused.
 
 ## Z262's test of full disks no longer demands that they join
 [The reasons](bugs/Z262-a-prompt-report-that-cannot-be-followed.md). `nor_when_the_old_disks_are_full` was expected to fail, and had both old disks join while they were full, which is the bug itself.
 It now gives them the same 60 s to join, then gives both room, and demands that they join. It still demands that there is no second receipt, and now also that the first payment settles. Without the fix it fails with its old message.
 
-Verdict: as strict about the second receipt, says an independent reviewer, who saw it fail with the fix taken out. It no longer asks that full disks join, and that is the cost which the page records.
-A second reviewer saw the same, and agrees. Disks with room must still join in time. Neither version covers a voter that goes before there is room, which now has a test of its own.
+Verdict: as strict about the second receipt, says an independent model, who saw it fail with the fix taken out. It no longer asks that full disks join, and that is the cost which the page records.
+A second reviewing model saw the same, and agrees. Disks with room must still join in time. Neither version covers a voter that goes before there is room, which now has a test of its own.
 
 ## Later changes that had no entry
 
-An independent reviewer read every change to a test from `d64283d` to `bea75e0`. No scenario, planted bug or file of `check/` changed.
+An independent model read every change to a test from `d64283d` to `bea75e0`. No scenario, planted bug or file of `check/` changed.
 
 | Change | Verdict |
 |---|---|
 | `a_reboot_ends_though_checkpoints_come_every_few_seconds` and `and_though_it_seems_far_behind_each` are expected to fail, since Z201's fix [was undone](bugs/Z261-a-download-that-was-put-off.md) | Right. Each kept its body, and shows an open bug that the README lists. |
 | [Z269](bugs/Z269-a-pause-before-a-peer-was-heard.md)'s test is no longer expected to fail | Stricter. It kept its body. |
-| Nor is [Z275](bugs/Z275-a-pause-on-a-fast-clock.md)'s, since `0e1e95c` | Stricter, says another independent reviewer. It kept its body, and fails with its old message when the fix is taken out. |
-| Nor is [Z280](bugs/Z280-a-step-back-in-the-last-seconds.md)'s, since `c79111f` | Stricter, says a third independent reviewer. It kept its body, and fails with its old message when the fix is taken out. |
+| Nor is [Z275](bugs/Z275-a-pause-on-a-fast-clock.md)'s, since `0e1e95c` | Stricter, says another independent model. It kept its body, and fails with its old message when the fix is taken out. |
+| Nor is [Z280](bugs/Z280-a-step-back-in-the-last-seconds.md)'s, since `c79111f` | Stricter, says a third independent model. It kept its body, and fails with its old message when the fix is taken out. |
 | Nor is [Z267](bugs/Z267-a-repeat-skips-an-earlier-lock.md)'s "repeating a payment also sends the lock before it". That repeat has 120 s, where it had 1.5 | Stricter. The 1.5 s only ended a stall that was expected. The repeat must now give its receipt with both payments settled, and nothing else sends the first, however long it waits. |
 
 ## A scenario's crashing senders hear of lost disks too: undone
 `every-fault` [failed once](runs/scenarios-after-the-last-fixes.md#every-fault), on two transfers that had been abandoned just before a disk was lost. `15a0a12` applied the rule that shows such a transfer again to scenarios with a timetable too.
 
-An independent reviewer agreed that the old test can raise a false alarm, but found the new one slightly weaker. It hides a failure to finish whenever all holders later lose their disks, even if the transfer had been passed on or was long overdue.
+An independent model agreed that the old test can raise a false alarm, but found the new one slightly weaker. It hides a failure to finish whenever all holders later lose their disks, even if the transfer had been passed on or was long overdue.
 So it was undone. A rule as strict would first have to show that no honest validator holds the transfer. [Z861](bugs/Z861-lost-with-its-only-holder.md) later added one.
 
 ## A third audit: anchors, lanes and the send log's table
@@ -1412,7 +1412,7 @@ A model that wrote none of `e9f4cdf5` or `b72f1fc9` read their diffs. The verdic
 | The planted bug `a-recovery-logs-no-successors-position` gained a second edit | **Weaker.** It now shows only that one of two rules is needed. Its test passes without the logging of positions. |
 | New: a liar that hides an enrolment, in `one_honest_peer_bars…` | **Weaker than it looked.** Its answers lack the twin's tenure, so they do not count for a twin that has yet to hear of the enrolment. The test now also plays a liar whose answers do. |
 
-Another model, which wrote none of `fd5e0d41` or `95b5c09c`, judged the reviewers' own changes. These verdicts are model-labelled too.
+Another model, which wrote none of `fd5e0d41` or `95b5c09c`, judged the reviewing models' own changes. These verdicts are model-labelled too.
 
 | Change | Verdict |
 |---|---|

@@ -27,7 +27,7 @@ In `gateway-rules/tests/gateway/starving.rs`, scripted: `a_sibling_that_can_conf
 Outside testing's own three tests pass unchanged. A sick home with a small, full queue stopped nobody either.
 
 **A wallet that hung up and tried again within 5 s was never taken back,** since each try started afresh. The gateway now remembers since when a withdrawn slot had waited at its home.
-`wallets_that_hang_up_and_try_again_do_not_stay_at_a_sibling_that_confirms_nothing` paid 9 of 20 before that. A second reviewer broke that with wallets that rest between their tries, which is [Z31](Z31-a-wallet-that-rests.md).
+`wallets_that_hang_up_and_try_again_do_not_stay_at_a_sibling_that_confirms_nothing` paid 9 of 20 before that. A second reviewing model broke that with wallets that rest between their tries, which is [Z31](Z31-a-wallet-that-rests.md).
 
 It was also run once on real processes: four validators, of which one never voted, and a sibling that could not reach another and was sent up to 4,000 transfers a second. Twenty wallets of each kind had 25 s at the healthy gateway.
 

@@ -44,7 +44,7 @@ In `http/tests/serving.rs`, `behind_a_proxy_one_address_cannot_evict_a_tokens_co
 
 ## The independent attack
 
-Outside testing's own test passes. A reviewer found the route through HTTP/2. Another put Go's reverse proxy in front of a real gateway, speaking HTTP/2 to it. For 40 s one address kept 6,000 connections to the proxy open, with unread
+Outside testing's own test passes. A reviewing model found the route through HTTP/2. Another put Go's reverse proxy in front of a real gateway, speaking HTTP/2 to it. For 40 s one address kept 6,000 connections to the proxy open, with unread
 subscriptions and answers. All 308 of a token's requests were answered, within 0.4 s, and the gateway held 100 MiB. That attack did not aim at the tables.
 
 **What is left.** Behind a proxy that keeps over 32 HTTP/2 connections, strangers with tens of thousands of requests at once can have one closed that also carries tokens' requests.

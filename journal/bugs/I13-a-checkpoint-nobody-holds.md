@@ -32,7 +32,7 @@ The indexer now drops a state that only liars may hold as soon as more than `f` 
 
 That older test also timed out now and then, [through a fault of its own](../replaced-tests.md#the-audits-test-pays-again-after-an-empty-checkpoint).
 
-A second reviewer read the two changes that the first attack led to, in the indexer and in `lantern audit`, and ran their tests again. Nothing was found.
+A second reviewing model read the two changes that the first attack led to, in the indexer and in `lantern audit`, and ran their tests again. Nothing was found.
 
 ## The rest
 

@@ -49,7 +49,7 @@ All are in `gateway-rules/tests/gateway/feed.rs`. `a_gateway_that_is_behind_does
 ## The independent attack
 
 A subscriber that changed gateways every 3 s was never audited, and an early audit did not cover later pages of the same loss. Both are mended: see `losses_do_not_add_up_for_a_subscriber_that_changes_gateway_every_three_seconds` and
-`a_loss_that_goes_on_for_a_moment_is_audited_again`. A second reviewer then traced the first cause, and mended it. A third attacked that.
+`a_loss_that_goes_on_for_a_moment_is_audited_again`. A second reviewing model then traced the first cause, and mended it. A third attacked that.
 On real processes it tried cursors beyond the end, of later and of former incarnations, and with the largest numbers. None hid a payment that lay after it. A random search with reboots and pauses found no silent miss. It found Z33.
 
 ## The SDKs' proof

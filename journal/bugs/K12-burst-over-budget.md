@@ -45,7 +45,7 @@ The outside check's seed 2, with its budget of 4 MiB, had shown a store 59% over
 
 ## The independent attack
 
-The first point was attacked by reading, and no harm was found. A second reviewer found that a parked entry was weighed each time that it was sent, though it was in the log already.
+The first point was attacked by reading, and no harm was found. A second reviewing model found that a parked entry was weighed each time that it was sent, though it was in the log already.
 So anyone could repeat it, and keep a validator with a small budget from voting. It now needs no room: `a_parked_entry_that_is_sent_again_needs_no_room` fails without that.
 That held when the batch came again with other votes, after a restart, and after six checkpoints. A *receipt* for a transfer of a parked batch is still weighed, and refused if it does not fit. That is no worse than any new receipt of its size.
 By reading, any other refused entry makes a validator full at most its own size too soon, and the log's thread cannot deadlock with the pruner.

@@ -74,7 +74,7 @@ So are `an_archive_that_was_down_fetches_the_receipts_that_its_peers_still_have`
 
 The merchant service's `/health` said ok until it had searched: [Z64](Z64-healthy-before-it-knows.md).
 
-That reviewer wrote the archive's export. A second attacked it in the simulator, and found [Z2](Z2-an-archive-stays-behind.md), [Z3](Z3-a-liar-keeps-an-archive-waiting.md) and [Z4](Z4-an-export-with-no-room.md).
+That reviewing model wrote the archive's export. A second attacked it in the simulator, and found [Z2](Z2-an-archive-stays-behind.md), [Z3](Z3-a-liar-keeps-an-archive-waiting.md) and [Z4](Z4-an-export-with-no-room.md).
 Beside one silent validator of four, an archive was level within 30 s, with or without its receipts, and signed the next checkpoints: `an_archive_that_returns_as_another_falls_silent…`.
 
 A third checked the argument that no fix is possible, and found it sound for a time in which every indexer and archive is down. It looked for losses outside that case, and found [Z160](Z160-an-archive-stops-looking.md).

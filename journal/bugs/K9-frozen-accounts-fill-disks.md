@@ -20,7 +20,7 @@ None. A fix would have to bound what frozen accounts take, however many reserves
    The sender chooses the recipients freely. So the flags alone tell any two sets of them apart, and no way of storing them is smaller than the set.
 4. So each frozen account leaves some bytes for ever, and any disk is filled by enough of them. The same is true of any account, at 88 bytes.
 
-**What was tried.** A reviewer proposed to keep only a frozen account's first lock, and one number for the rest. That is safe for votes. We made reads behave so, and a recipient who held a receipt for the second transfer of a run
+**What was tried.** A reviewing model proposed to keep only a frozen account's first lock, and one number for the rest. That is safe for votes. We made reads behave so, and a recipient who held a receipt for the second transfer of a run
 then got a read that neither counted it nor was flagged. That is a wrong answer, by point 3, so the attempt was dropped.
 
 Only the price can change. Smaller locks would raise it by a factor, and so would one lock for each account once a share is spent, which slows every honest long run from then on. A larger reserve raises it as much, at no such cost.
@@ -37,7 +37,7 @@ Nothing.
 
 ## The independent attack
 
-A reviewer found that an earlier argument showed only that a lock cannot be forgotten, and not that it must be kept in any detail. Point 3 and the attempt answer that. A second reviewer checked them by reading, and corrected point 2, which had said that consensus would do.
+A reviewing model found that an earlier argument showed only that a lock cannot be forgotten, and not that it must be kept in any detail. Point 3 and the attempt answer that. A second reviewing model checked them by reading, and corrected point 2, which had said that consensus would do.
 Point 3 shows only that the set of recipients must be kept, and for those that have an account a bit each would do. So a frozen account could cost much less than its 8 KB or so. Point 4 does not depend on that, and it is why no fix is possible.
 
 **What is left.** Whoever gives up about two million reserves can fill every disk with locks that never settle, and then nobody votes. No fix is possible: only the price can change.

@@ -62,7 +62,7 @@ Relays were judged only by reading: a gateway of either build passes a relayed a
 **With the narrowing, `spoiled-turns` passed,** once, unchanged, in a release build on a busy machine. The attacker delivered all 512 parts in each of ten turns, and ten checkpoints were made. All 2,640,000 payments were confirmed, the slowest in 0.64 s.
 
 **`spoiled-turns-far` failed once, through a fault of the lab.** All seven ledgers held 47 transfers more than the record, which the checker reported as P1. The attacker had recorded a transfer only if its own part was answered in time, and the checker counts no further than a gap in a run.
-An independent reviewer met the same in a run small enough to compare each account. With 32 parts unanswered, the ledgers held 43 transfers too many. All were in three accounts that stood at 16, which is the attacker's whole run, and every other account was exact.
+An independent model met the same in a run small enough to compare each account. With 32 parts unanswered, the ledgers held 43 transfers too many. All were in three accounts that stood at 16, which is the attacker's whole run, and every other account was exact.
 
 With [that record mended](../replaced-tests.md#the-spoilers-record-had-gaps), **it passed,** once, unchanged, with release validators of `5bff55a` on a busy machine. All 512 parts were delivered in each of ten turns, all 300,000 payments were confirmed, and the slowest read took 11 s. Five checkpoints were made. `spoiled-turns` then passed again too, though one part went unanswered, and its slowest payment took 18 s.
 

@@ -22,7 +22,7 @@ An earlier attempt paced such receipts with `Busy`. A sender that delivered one 
 ## What it cost
 
 **The store became version 3, in one step, so a validator cannot go back to `8fbde3f` with its store.** It must recover from its peers, which is less than D77 promises.
-An independent reviewer tried that among four real validators of `8379158`. The old build refused the store, voted 7 s after a start without it, and then carried a payment that needed its vote.
+An independent model tried that among four real validators of `8379158`. The old build refused the store, voted 7 s after a start without it, and then carried a payment that needed its vote.
 
 Peers still fetch each receipt whole, and those that are parked are logged whole again at a checkpoint, within the room for parking. A certified *batch* is still logged whole for one new transfer, though each of those takes its own round of votes.
 That is how a sender [fills a log](V4-lopsided-logs.md), and lays in the stock that [Z10](Z10-no-room-to-catch-up.md) needs.

@@ -27,5 +27,5 @@ It refuses whatever it does not show and `assemble` would not have made: `chunk_
 Each field of the genesis was traced, by reading. Every one is shown, or refused unless it is as `assemble` makes it, but for the opening balances, which `--balances` compares. Both tests fail without their checks.
 `verify` does not compare `peers.toml` with the descriptors. That file is no part of the id, links are pinned to keys, and an operator can mend it at any time.
 
-A second reviewer ran `verify` on 95 altered copies of a real network's genesis, with each field set to zero, one, its neighbours, its largest value or hidden characters. Each was refused, or changed what `verify` shows besides the id. None crashed it.
+A second reviewing model ran `verify` on 95 altered copies of a real network's genesis, with each field set to zero, one, its neighbours, its largest value or hidden characters. Each was refused, or changed what `verify` shows besides the id. None crashed it.
 Values that would cripple a network, such as a turn of 1 ms, do pass. They are shown, and operators must read them.

@@ -280,7 +280,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z244](Z244-a-wrong-opening-time-holds-invoices.md) |  | A wrong `opened_at` holds invoices that nobody paid | Fixed |
 | [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md) |  | A silent gateway made a restored wallet forget a lock that another had shown | Fixed |
 | [Z252](Z252-a-report-that-needs-a-checkpoint.md) |  | Two old disks did without a report that needed a checkpoint | Fixed |
-| [Z470](Z470-a-stock-with-no-padding.md) |  | A stock of certificates with no padding puts off checkpoints | Open |
+| [Z470](Z470-a-stock-with-no-padding.md) |  | A stock of certificates with no padding puts off checkpoints | Gone with the gate |
 | [Z471](Z471-a-seal-erases-a-receipt.md) |  | A liar's seal erases an honest payment's receipt | Gone with the gate |
 | [Z472](Z472-seals-before-the-switch.md) |  | Seals were signed in networks that had not switched them on | Fixed |
 | [Z255](Z255-fetches-that-take-over-ten-seconds.md) |  | A validator stays behind while every fetch takes over ten seconds | Fixed |
@@ -318,13 +318,13 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z341](Z341-a-write-off-trusts-the-sum.md) |  | A write-off confirms a payout whose rival had the same amount | Fixed |
 | [Z430](Z430-an-old-read-frees-a-held-payout.md) |  | A read from before a second thaw freed a held payout, which could be paid twice | Fixed |
 | [Z431](Z431-a-slow-opening-is-followed-by-another.md) |  | An opening that settled late was followed by another | Fixed |
-| [Z580](Z580-a-replay-moves-a-link.md) |  | A replayed datagram moved a link to another port | Fixed |
+| [Z580](Z580-a-replay-moves-a-link.md) |  | A replayed datagram moved a link to another port | Partly fixed |
 | [Z581](Z581-a-push-left-no-proof.md) |  | A push moved a cursor, and left no proof of an old disk | Fixed |
 | [Z582](Z582-compact-votes-expand-for-free.md) |  | Compact votes expand 246-fold, and nobody is charged | Fixed |
 | [Z583](Z583-a-lost-vouch-loses-its-certificate.md) |  | A lost vouch loses its certificate too | Fixed |
 | [Z584](Z584-a-late-miss-lost-a-vote.md) |  | A validator that was late to say `NotKept` was never sent the batch again | Fixed |
 | [Z585](Z585-a-push-ended-the-rest.md) |  | Each push made a validator search that feed again | Fixed |
-| [Z570](Z570-retries-miss-a-short-quorum.md) |  | An abandoned transfer's retries miss every short spell with a quorum | Partly fixed |
+| [Z570](Z570-retries-miss-a-short-quorum.md) |  | An abandoned transfer's retries miss every short spell with a quorum | Fixed |
 | [Z560](Z560-a-row-voided-by-another-process.md) |  | A row that another process made void was paid twice | Fixed |
 | [Z561](Z561-an-opening-between-two-reads.md) |  | An opening that settled between two reads hid a hold | Fixed |
 | [Z590](Z590-a-starved-validator-sets-the-rate.md) |  | A starved validator sets the network's rate | Fixed on one machine; not shown at full size |
@@ -498,7 +498,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
 | [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | A limit |
 | [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed in version 2 |
-| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Partly fixed |
+| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed in version 2 |
 | [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | Fixed, but for a limit |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
 | [U9](U9-going-back-to-the-first-release.md) | 2 | going back to 0.1.0 can spend money twice | Open |
@@ -506,17 +506,17 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U11](U11-deposit-links-after-lost-books.md) | 2 | Deposit links stopped matching once the books were lost | Fixed |
 | [U12](U12-a-transfer-races-an-opening.md) | 2 | a gateway races an opening with a transfer that it kept | A limit in part; the rest is open |
 | [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Fixed |
-| [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Partly fixed |
-| [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Open |
+| [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Fixed |
+| [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Fixed |
 | [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Fixed |
 | [U18](U18-every-list-is-incomplete.md) | 3 | One frozen sender makes every account's list incomplete | Open |
 | [U19](U19-older-builds-misread-a-thaw.md) | 2 | Builds from before lanes misread an account that has thawed | Open |
-| [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | A limit |
+| [U20](U20-a-payment-has-no-one-date.md) | 2 | A payment can be backdated by a minute, and can have two dates | Fixed by default, and otherwise a limit |
 | [U21](U21-a-statement-lagged.md) | 2 | An indexer's statement lacked the last seconds, with no warning | Fixed |
 | [U22](U22-health-beside-a-deadlock.md) | 2 | `/health` stayed well while payouts were deadlocked | Fixed |
 | [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Partly fixed |
 | [U24](U24-liars-and-a-listed-gateway.md) | 3 | the README hid that `f + 1` liars and a listed gateway can spend anyone's money | Fixed |
-| [U25](U25-a-key-cannot-be-replaced.md) | 3 | a validator's key cannot be replaced | A missing feature |
+| [U25](U25-a-key-cannot-be-replaced.md) | 3 | a validator's key cannot be replaced | Fixed |
 | [U26](U26-old-shares-still-sign.md) | 2 | a holder who was replaced can still sign, with another's old backup | Open |
 | [U27](U27-one-key-opened-the-phrase.md) | 2 | one key opened the browser wallet's phrase | Fixed |
 | [U28](U28-weak-sslmode.md) | 2 | A server was believed with no check of its certificate | Fixed |
@@ -857,8 +857,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z2141](Z2141-after-an-accepted-loss-one-store-from-before.md) | 1 | After an accepted loss, one store from before it reverses later payments at every validator | Closed, but where an earlier release accepted a loss |
 | [Z2270](Z2270-a-stale-row-lets-anchor-enrol-skip-its.md) | 1 | A stale row lets `anchor enrol` skip its check. With one liar, a slot gets two receipts | Fixed |
 | [Z2271](Z2271-a-key-file-whose-anchor-was-left-on.md) | 1 | A key file whose anchor was left on `619b9194` can vote after the upgrade. With one liar, a slot gets two receipts | Fixed |
-| [Z2280](Z2280-after-an-accepted-loss-whose-slot-is-spent.md) | 2 | After an accepted loss whose slot is spent again, a shop's later invoices are held, and never expire | Open |
-| [Z2281](Z2281-refund-late-never-refunds-an-invoice-that-was.md) | 3 | `refund_late` never refunds an invoice that was cancelled during an outage | Open |
+| [Z2280](Z2280-after-an-accepted-loss-whose-slot-is-spent.md) | 2 | After an accepted loss whose slot is spent again, a shop's later invoices are held, and never expire | Fixed |
+| [Z2281](Z2281-refund-late-never-refunds-an-invoice-that-was.md) | 3 | `refund_late` never refunds an invoice that was cancelled during an outage | Fixed |
 | [Z2282](Z2282-a-payout-file-is-refused-if-its-title.md) | 3 | A payout file is refused if its title seems to name other money, as "Balances in March" does | Fixed |
 | [Z3101](Z3101-a-spare-cell-changes-the-amount.md) | 1 | A payout that says `cents` in a spare column pays a hundred times too much | Fixed |
 | [Z2123](Z2123-with-little-spare-processor-time-lantern-finish-on.md) | 2 | With little spare processor time, `lantern finish` on thousands of beaten rows stalls its gateway for a minute | Fixed |
@@ -900,7 +900,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3203](Z3203-each-post-repeats-its-preflight.md) | 3 | Each of a browser's posts repeats its CORS preflight | Fixed |
 | [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Open |
 | [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207 and Z3307 | Open |
-| [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Open |
+| [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Fixed |
 | [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Fixed |
 | [Z4021](Z4021-a-paid-row-is-paid-again.md) | 2 | A payout reads a row whose status is "Paid 2027-01-03", or that has `is_cents` 1 | Fixed |
 | [Z4022](Z4022-a-name-is-taken-for-a-unit.md) | 3 | A payout's file is refused for a person's name, or a weekday in its title | Fixed |
@@ -935,11 +935,10 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4620](Z4620-another-devices-receipt.md) | 2 | A wallet that spares its read takes another device's receipt for its own | Fixed |
 | [Z4621](Z4621-a-closed-lane-pays-an-id-again.md) | 2 | After a false glance, a closed lane pays an id again | Fixed |
 | [Z4622](Z4622-a-restart-forgets-a-pause.md) | 1 | A resumed snapshot forgets its pause at a restart | Fixed |
-| [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Open |
 | [Z4330](Z4330-one-unit-puts-every-deposit-in-doubt.md) | 3 | One unit that validators cannot place fails a shop's `/health` for good | Fixed |
 | [Z4331](Z4331-the-labs-senders-keep-the-old-committee.md) | 3 | After a change of keys, the lab's direct senders name the old committee | Fixed |
 | [Z4332](Z4332-a-wiped-indexer-is-slow-to-refill.md) | 3 | A wiped indexer takes two minutes to copy 135,000 transfers | Open |
 | [Z4333](Z4333-payout-requests-wait-out-lossy-links.md) | 3 | Requests for payouts went unanswered while links lost packets | Open |
-| [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Fixed under version 2 |
+| [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Fixed in version 2 |
 | [Z4500](Z4500-late-polls-read-the-disk.md) | 2 | Late polls of the feed read the disk, and merchants fell 15 s behind | Fixed |
 | [Z4600](Z4600-a-retired-key-and-f-liars-prove-a-balance.md) | 2 | A retired key and `f` liars prove any balance to a reader that missed the roster | Fixed |

@@ -1,6 +1,6 @@
 # U25: a validator's key cannot be replaced
 
-> 2027-01-09, `619b9194`. Rank 3. **A missing feature.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed,** by [rosters that give a seat a new key](../decisions/keys.md). The rest of this page is from before.
 
 ## How it showed
 

@@ -19,7 +19,7 @@ Planting the others again showed five more that escaped.
 
 | Planted bug | Why it escaped | The mend |
 |---|---|---|
-| `a-roll-call-needs-one-answer-fewer` | Denials got a count of their own in this round. The second edit still applied, but to the old count. | The edit follows the count. |
+| `a-roll-call-needs-one-answer-fewer` | Denials got a count of their own since. The second edit still applied, but to the old count. | The edit follows the count. |
 | `a-word-of-leaving-has-no-date` | A process now gives way to a rival. So the old key file took over, and two never voted at once. | The rightful process must also still vote. |
 | `spells-repeat` | Probably the count of tenures, as in [U55](U55-planted-bugs-that-no-attack-catches.md). | U55's third trap goes on to a second doubt. |
 | `a-farewell-hides-a-successor` | The sleeper had never taken a fence, so peers took the farewell itself for a later one. | A new trap has it recover first. It enrols on a fast clock, so that no bar stops it. Two drafts with no such recovery missed the bug. |

@@ -71,10 +71,10 @@ After a reboot the same start waited, where it had voted before, and `lantern tr
 
 ## The independent attack
 
-Two reviewers showed three routes, each with one old disk: the backup that holds the witness, a witness that was passed over for a hard link, and a disk that goes back to its `init`. The last was first narrowed to a network that shows no payment.
-The second reviewer showed that a liar and a peer that was dark from the first can make any network look so, and the exception was then dropped.
+Two reviewing models showed three routes, each with one old disk: the backup that holds the witness, a witness that was passed over for a hard link, and a disk that goes back to its `init`. The last was first narrowed to a network that shows no payment.
+The second reviewing model showed that a liar and a peer that was dark from the first can make any network look so, and the exception was then dropped.
 
-A third reviewer attacked that change, and the rules for a witness out of reach. By reading, `init`'s word cannot be used twice, through the handover or otherwise, and no other user can plant one. Two routes were shown, and each test failed first:
+A third reviewing model attacked that change, and the rules for a witness out of reach. By reading, `init`'s word cannot be used twice, through the handover or otherwise, and no other user can plant one. Two routes were shown, and each test failed first:
 
 - A backup that was copied over the witness was believed, and the old disk restarted as if whole: `a_backup_that_is_copied_over_the_witness_leaves_the_validator_doubting`.
 - A resumed snapshot spent twice 11 s later, with every peer in reach, since a split slot waits for ever: `a_snapshot_of_memory_is_exposed_by_the_first_peer_that_follows_it`.
@@ -82,18 +82,18 @@ A third reviewer attacked that change, and the rules for a witness out of reach.
 
 A witness that is no longer believed also forgot that its key had run, so a second `init` gave its word. It now remembers.
 
-A fourth reviewer attacked the first two of those changes, and found no harm. A liar that shows every position that it has kept, across restarts, reboots and lost disks, puts nobody out of voting: `no_position_that_a_liar_has_kept_exposes_anybody`.
+A fourth reviewing model attacked the first two of those changes, and found no harm. A liar that shows every position that it has kept, across restarts, reboots and lost disks, puts nobody out of voting: `no_position_that_a_liar_has_kept_exposes_anybody`.
 A preloaded clock does not spoil the witness: `a_restart_on_a_wrong_clock_still_believes_its_witness`. The machine's own clock was not stepped. By reading, a step or a pause within a write makes it write again,
 so only a kill between those two writes leaves an honest disk in doubt.
 
 Both arguments above were checked, and hold. One could count doubters only once over `f + 1` have been seen, so that two old disks alone could not vouch for each other. It was not built: two honest reboots beside `f - 1` dark would then need an operator,
 and four validators could not reboot two at a time.
 
-A fifth reviewer showed a double spend and two stale reads, which are mended: [Z8](Z8-a-feed-in-doubt.md) and [Z6](Z6-a-third-rival-after-a-reboot.md). That reviewer also found both arguments sound, each on its stated condition.
+A fifth reviewing model showed a double spend and two stale reads, which are mended: [Z8](Z8-a-feed-in-doubt.md) and [Z6](Z6-a-third-rival-after-a-reboot.md). That reviewing model also found both arguments sound, each on its stated condition.
 The first rests on the rule that a network comes back from a reboot of all by itself: never to count a doubter would close that route, and need operators after every loss of power.
 As for the second, to doubt after every jump of the clock would not help, since a resumed clock need not jump before the vote is asked for.
 
-A reviewer also ran the places that localnet and the lab give their witnesses (`3dd701f`, `acec54b`). A localnet voted at once at its first start, at a restart and after its folder was moved. A copy of the folder doubted its disks, and then voted.
+A reviewing model also ran the places that localnet and the lab give their witnesses (`3dd701f`, `acec54b`). A localnet voted at once at its first start, at a restart and after its folder was moved. A copy of the folder doubted its disks, and then voted.
 Neither it nor the lab's scenario tests left a file in `/dev/shm`. By reading, a lab that is killed outright does leave its folder there.
 
 Four real validators were upgraded from `8fbde3f` one by one, behind an old gateway, with a wipe of an old one and a step back among them. All 233 payments went through. Each upgrade took 13 or 14 s, and beside a dark validator it needed `lantern trust`.

@@ -26,5 +26,5 @@ A recovery or a reboot takes Δ longer, which is 2 s.
 
 The test fails with the old bound. By reading, both kinds of report raise a fence through the one check, and the asker waits for the same age. Nothing was found.
 
-A second reviewer ran it in the simulator, with both kinds of report and fences from 0 to 5,050 ms old, against a batch from a clock Δ behind that took 2,950 ms. It always got its vote, while one that was 200 ms older could be fenced:
+A second reviewing model ran it in the simulator, with both kinds of report and fences from 0 to 5,050 ms old, against a batch from a clock Δ behind that took 2,950 ms. It always got its vote, while one that was 200 ms older could be fenced:
 `no_fence_that_a_liar_may_ask_for_stops_a_batch_at_the_edge_of_both_bounds`. Slower batches are [Z72](Z72-a-liar-fences-out-a-slow-link.md).

@@ -32,7 +32,7 @@ It still recovers if a file and its spare are both damaged, if no start of this 
 A peer that showed an earlier checkpoint, or none, was counted as holding ours. So one laggard and one liar made ours look safe to choose, for ever, when the only honest holder had moved on. Now only those who show a checkpoint count for it.
 `a_liar_and_a_laggard_do_not_hide_the_only_checkpoint_that_can_be_had` failed before that. It tests the choice alone: false and stalled blobs were checked only by reading.
 
-A second reviewer played a real liar, which shows a true checkpoint and then sends false blobs, says `Busy` for ever, or says nothing. The validator kept its log and voted each time:
+A second reviewing model played a real liar, which shows a true checkpoint and then sends false blobs, says `Busy` for ever, or says nothing. The validator kept its log and voted each time:
 `a_liar_neither_spoils_nor_holds_up_the_blobs_that_replace_damaged_ones`. That fails if a blob leaves the queue when it is asked for.
 
 A third read the spares against power cuts and against `8fbde3f`, and found no harm. A cut before the rename leaves a spare that is newer than `base`, which is what the rename would have left.

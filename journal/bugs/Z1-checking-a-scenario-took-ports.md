@@ -24,4 +24,4 @@ With every hundredth port held, in a network namespace of its own, that test fai
 
 ## The independent attack
 
-A reviewer ran that test again with every hundredth port held, and it passed. So did the tests that start a scenario, on free ports. Nothing was found.
+A reviewing model ran that test again with every hundredth port held, and it passed. So did the tests that start a scenario, on free ports. Nothing was found.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent reviewer found it by reading [L6's fix](L6-run-logged-by-its-square.md), and then in the simulator: a validator took a run of 400, one receipt at a time, and no checkpoint fell due, though the receipts were several times `checkpoint_bytes`.
+An independent model found it by reading [L6's fix](L6-run-logged-by-its-square.md), and then in the simulator: a validator took a run of 400, one receipt at a time, and no checkpoint fell due, though the receipts were several times `checkpoint_bytes`.
 
 ## The cause
 

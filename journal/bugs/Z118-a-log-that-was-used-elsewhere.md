@@ -42,13 +42,13 @@ In `crates/merchant/tests/service/machines.rs`, `a_tail_does_not_vouch_for_the_t
 With real processes on SQLite, and a second tmpfs for the other machine's memory, `bbf38ff` gave 404 after 61 s elsewhere. The fix gave `may_be_forgotten`, and `catching_up` for the payout. After a few seconds elsewhere it still gave 404.
 
 ## The independent attack
-An independent reviewer ran real processes of `d85ef45` on both databases, each upgraded in place from `8fbde3f`. The log and the database were put back after 65 quiet seconds, and again with the tail dated an hour ahead, as after a step of the clock.
+An independent model ran real processes of `d85ef45` on both databases, each upgraded in place from `8fbde3f`. The log and the database were put back after 65 quiet seconds, and again with the tail dated an hour ahead, as after a step of the clock.
 Each time it halted, kept every record, and doubted only unknown ids and the waiting payout. Resuming ended that, and a further restore of the database did not bring it back. A restore at once doubted nothing.
 
 A stranger's payment made that one id `may_be_forgotten`, for good, and held up no payout. With 300,000 unmatched payments, an unknown id still used an index and took under 15 ms.
 The first row had a twin, [Z171](Z171-a-write-off-is-no-loss.md).
 
-Another reviewer found the argument for the first case sound, and tried the second with the minute dropped. Of 77 tests of machines and restores, on SQLite, two changed. The second case no longer denied its invoice.
+Another reviewing model found the argument for the first case sound, and tried the second with the minute dropped. Of 77 tests of machines and restores, on SQLite, two changed. The second case no longer denied its invoice.
 But in Z113's test a service that had lost nothing gave 503 for a waiting payout. So that case is a choice between the two bugs, and is not impossible to close. The minute was kept.
 
 ## What is open

@@ -44,7 +44,7 @@ In `traps/voting_reserve.rs`, `a_large_budget_holds_its_own_voting_reserve` pays
 
 ## The independent attack
 
-An independent reviewer read the real pruner beside the simulator's, and the default in `deploy/`, and found no other way for votes to pass a large budget. Nothing was run but the tests above.
+An independent model read the real pruner beside the simulator's, and the default in `deploy/`, and found no other way for votes to pass a large budget. Nothing was run but the tests above.
 
 **What is left.** With a disk budget of under 16 GiB, a full validator that payments need votes beyond it after 15 s without a checkpoint, up to twice the budget. With any budget, one that a checkpoint needs settles beyond it.
 

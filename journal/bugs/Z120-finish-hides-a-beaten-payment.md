@@ -21,4 +21,4 @@ One more query for each receipt that is stored. A row is reported once, so a com
 `a_finish_that_learns_late_that_a_payment_was_beaten_says_so`, `a_finish_that_learns_that_a_payment_was_beaten_and_then_fails_says_so` and `a_later_payment_that_learns_that_an_earlier_one_was_beaten_warns_once`, in `cli/tests/hostile_gateways.rs`, failed before the fix.
 
 ## The independent attack
-A reviewer read the fix and its twins in the other wallets, and reran its tests. That found nothing. No new case was run.
+A reviewing model read the fix and its twins in the other wallets, and reran its tests. That found nothing. No new case was run.

@@ -19,4 +19,4 @@ A payment with no receipt in the outbox costs a look through the statement.
 Two tests in `late-receipts.test.ts`, and "a payment whose receipt only the history shows is listed once", in Chromium, failed before the fix.
 
 ## The independent attack
-A reviewer read the fix and its twins in the other wallets, and reran its tests. That found nothing. No new case was run.
+A reviewing model read the fix and its twins in the other wallets, and reran its tests. That found nothing. No new case was run.

@@ -19,4 +19,4 @@ If another copy pays just then, and no indexer shows what, the command says `uns
 `the_word_that_a_payment_is_new_does_not_cover_a_wait_for_the_passphrase`, in `cli/tests/restoring.rs`, failed before the fix.
 
 ## The independent attack
-A reviewer [paused the command at each of its first requests](../runs/wallets-last-round.md#pauses), with `--not-paid-before`, while another copy paid the same id, link or rows. `--paid-before` and the other three wallets were only read.
+A reviewing model [paused the command at each of its first requests](../runs/wallets-last-round.md#pauses), with `--not-paid-before`, while another copy paid the same id, link or rows. `--paid-before` and the other three wallets were only read.

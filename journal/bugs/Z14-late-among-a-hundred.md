@@ -54,7 +54,7 @@ Two more show that idle validators' batches are not delayed, and that a link whi
 
 ## The independent attack
 
-An independent reviewer found that a liar and a sender could make a gateway ease off on an idle network. That is [Z74](Z74-late-receipts-slow-a-gateway.md), and is fixed.
+An independent model found that a liar and a sender could make a gateway ease off on an idle network. That is [Z74](Z74-late-receipts-slow-a-gateway.md), and is fixed.
 
 The simulator does not send `Input::Linked`. With six lines added so that it did, 1,600 seeds had no violation, with links that follow its cuts or that always seem open. With links that always seem open, 15 of the scripted traps fail. All 15 pass if the 10 s are set to 1.5, so that wait is the whole cause.
 With real processes, links that were cut, both ways or one, delayed a payment no more than on `8fbde3f`. But a link that loses only large packets, or is very slow, did stay open, and kept a validator behind for the whole minute that we waited. That is [Z179](Z179-a-stalled-link-counts-as-open.md), and is fixed.

@@ -31,6 +31,6 @@ Both fail without the marks, and passed on versions 18.16 and 26. The tests' ser
 By hand, on both versions, no month came into doubt in 72 commits beside forced merges and constant searches, with eight crashes, tables detached and attached, and a shard added. On 18.16 neither did one in the tests of failed and late inserts, or in upgrades of databases that `8fbde3f` and `bbf38ff` had written.
 
 ## The independent attack
-An independent reviewer found [false alarms and wasted checks](Z156-a-faithful-move-taken-for-damage.md), which are fixed, and reproduced Z157, Z158 and Z159.
+An independent model found [false alarms and wasted checks](Z156-a-faithful-move-taken-for-damage.md), which are fixed, and reproduced Z157, Z158 and Z159.
 With those fixes, `lantern-lab history --chaos` ran twice on two shards of 18.16, for 120 s at 500 transfers a second, with the clocks set so that a month ended meanwhile. Each run kills the indexer once.
 In the second, the old month was moved from one shard to the other, and merges were then forced for a minute. Its check began twice, and found it sound 9 s after it first began. Neither run raised an alarm, or lost or repeated a transfer.

@@ -29,4 +29,4 @@ A liar can fill both limits, so it can leave twice as many locks as before.
 
 ## The independent attack
 
-An independent reviewer read it, and found nothing. No new attack was run.
+An independent model read it, and found nothing. No new attack was run.

@@ -25,4 +25,4 @@ Both seeds then began a download, had it interrupted, and passed, on the same bu
 
 ## The independent attack
 
-Two independent reviewers read the change to `check/attacks.go`, and [found it as strict](../replaced-tests.md#the-interrupted-download-waits-until-there-is-one). Neither played the act.
+Two independent models read the change to `check/attacks.go`, and [found it as strict](../replaced-tests.md#the-interrupted-download-waits-until-there-is-one). Neither played the act.

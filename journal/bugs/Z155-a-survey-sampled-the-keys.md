@@ -21,6 +21,6 @@ So does all of a month that is on two shards at that time, which for a large mon
 By hand, the tests in `mending.rs` and `omissions.rs` passed on 18.16 with the limit at zero and with sums that were made to be cut. The sums of a faithful copy agreed on both versions.
 
 ## The independent attack
-An independent reviewer made each sum over more than a quarter of the keys run into the server's own time limit on version 26, and each over more than an eighth on 18.16. The sums were cut, and the test still passed.
+An independent model made each sum over more than a quarter of the keys run into the server's own time limit on version 26, and each over more than an eighth on 18.16. The sums were cut, and the test still passed.
 A census of a month on two shards went on after the move had ended. That was [Z156](Z156-a-faithful-move-taken-for-damage.md). No history of over four million transfers was tried.
 By reading, a repair writes again keys that are still there, so a later census of the same minutes is of the slow kind.

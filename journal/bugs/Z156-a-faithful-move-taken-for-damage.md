@@ -3,7 +3,7 @@
 > 2027-01-02, `3593469`. **Fixed.**
 
 ## How it showed
-An independent reviewer found three ways in which a sound history was read back for nothing, with status 503 meanwhile. None gave a wrong answer.
+An independent model found three ways in which a sound history was read back for nothing, with status 503 meanwhile. None gave a wrong answer.
 
 1. On version 26, a search that came while a moved month was being dropped raised the alarm, and so a survey of the whole history.
 2. After a repair, a merge of `spans` put its month [in doubt](Z147-an-altered-copy-of-a-month.md), for which every search waits.
@@ -26,5 +26,5 @@ Nothing. The marks have a new form, and no release wrote the older one.
 In `indexer/tests/indexer/clickhouse.rs`, each of these fails without its fix: `a_month_that_is_being_dropped_after_its_move_is_no_damage_on_a_current_server` on version 26, and `a_merge_after_a_repair_holds_up_no_search` and `the_check_of_a_month_starts_again_as_soon_as_more_of_it_is_moved` on 18.16.
 
 ## The independent attack
-It held. An independent reviewer ran a real indexer on version 26, with 130 transfers and two shards. A month was moved to the cold shard, one table at a time, with its empty parts kept for good. The indexer then stored more and was killed, and the month was moved back and merged.
+It held. An independent model ran a real indexer on version 26, with 130 transfers and two shards. A month was moved to the cold shard, one table at a time, with its empty parts kept for good. The indexer then stored more and was killed, and the month was moved back and merged.
 No alarm was raised, a statement was whole within 3 s of each move, and the merge held up nothing. That server takes one query at a time, so no search overlapped a statement of the move.

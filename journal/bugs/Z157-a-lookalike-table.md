@@ -19,5 +19,5 @@ A table that is made anew from a faithful copy is read back too, as it nearly al
 `a_table_that_is_swapped_for_a_lookalike_hides_nothing_on_a_current_server`, in `indexer/tests/indexer/clickhouse.rs`, fails on version 26 without the fix. CI runs it there.
 
 ## The independent attack
-It held. On version 26, an independent reviewer gave the tables new UUIDs with the same rows: by `BACKUP` and `RESTORE`, with the indexer stopped and with it running, and by `EXCHANGE TABLES`.
+It held. On version 26, an independent model gave the tables new UUIDs with the same rows: by `BACKUP` and `RESTORE`, with the indexer stopped and with it running, and by `EXCHANGE TABLES`.
 Each time the month was read back, with status 503 meanwhile and no alarm, and the indexer became ready by itself. An older backup raised the alarm, and was mended. The history had about 100 transfers. Replicated tables were not run.

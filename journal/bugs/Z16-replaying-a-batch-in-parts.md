@@ -27,4 +27,4 @@ After a restart, a validator may answer `NotKept` for a receipt from before its 
 
 ## The independent attack
 
-An independent reviewer read it for sums that could overflow, and found none. No new attack was run.
+An independent model read it for sums that could overflow, and found none. No new attack was run.

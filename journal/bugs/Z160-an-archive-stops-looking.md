@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A reviewer of [K3](K3-every-indexer-is-down.md) looked for losses that its argument does not excuse. In the simulator, an archive came back, installed a checkpoint, and [began to fetch its receipts](Z3-a-liar-keeps-an-archive-waiting.md).
+A reviewing model of [K3](K3-every-indexer-is-down.md) looked for losses that its argument does not excuse. In the simulator, an archive came back, installed a checkpoint, and [began to fetch its receipts](Z3-a-liar-keeps-an-archive-waiting.md).
 It was then cut off, paused or out of disk for eleven minutes, or the one peer that had them was down for as long. Afterwards it never fetched them. If no indexer has them either, they are lost once that peer prunes.
 
 ## The cause
@@ -36,7 +36,7 @@ Once by hand with real processes, an archive was killed after three such checkpo
 
 ## The independent attack
 
-A first fix only stopped the clock while the archive itself was hindered. An independent reviewer made a link flap every three seconds, which did no harm, and then lost the holder's answers, which found [Z161](Z161-three-lost-answers.md). That reviewer wrote the fix above.
+A first fix only stopped the clock while the archive itself was hindered. An independent model made a link flap every three seconds, which did no harm, and then lost the holder's answers, which found [Z161](Z161-three-lost-answers.md). That reviewing model wrote the fix above.
 
 Another attacked that fix, and found [Z162](Z162-a-damaged-list.md) and [Z163](Z163-an-old-search-ends-a-new-one.md). These runs are not in CI. The first five had four real validators of `f595b9b`, and new indexers counted the receipts.
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent reviewer attacked the first fix of [Z160](Z160-an-archive-stops-looking.md) in the simulator. The one peer that had an archive's missing receipts stayed in reach, but three of its answers were lost, as a link that breaks can lose them. The archive never asked it again.
+An independent model attacked the first fix of [Z160](Z160-an-archive-stops-looking.md) in the simulator. The one peer that had an archive's missing receipts stayed in reach, but three of its answers were lost, as a link that breaks can lose them. The archive never asked it again.
 
 ## The cause
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent reviewer attacked [Z160's fix](Z160-an-archive-stops-looking.md) with four real validators. An archive lacked 16,257 receipts, and their holder was down. One byte of its list of them was changed, in a segment of the log that had been closed by hand.
+An independent model attacked [Z160's fix](Z160-an-archive-stops-looking.md) with four real validators. An archive lacked 16,257 receipts, and their holder was down. One byte of its list of them was changed, in a segment of the log that had been closed by hand.
 The archive started, logged "a record cannot be served; check the disk", and voted. When the holder was back, it fetched none of them. If no indexer gets them either, they are lost once the holder prunes.
 
 Nothing gave a wrong answer. A new indexer that reached only the archive said that it lacked 16,257 transfers. One that reached the holder became complete.
@@ -45,7 +45,7 @@ The first case was run again by hand, with four real validators on a busy machin
 
 ## The independent attack
 
-An independent reviewer lost no receipt.
+An independent model lost no receipt.
 
 - In the simulator, records were cut to 8 senders, so that each copy had four. One record was damaged in either copy, or in both, at the same place or at different ones. The refetch met 60 kills, or a disk that was full for a minute. Once the archive missed six more checkpoints first. In all nine cases it exported every receipt of the busy account, and served one for each of the 30 other senders.
 - With real processes, both copies were damaged in a store of `dce7b7c`. The archive was killed nine times before and during the refetch. A new indexer that reached only it counted exactly the 90,201 transfers of the ledger.

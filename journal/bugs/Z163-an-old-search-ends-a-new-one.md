@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent reviewer attacked [Z160's fix](Z160-an-archive-stops-looking.md) in the simulator. A liar kept an archive's search open, after the honest peers had sent all that they had. The archive was then cut off, missed more, and began to install another checkpoint.
+An independent model attacked [Z160's fix](Z160-an-archive-stops-looking.md) in the simulator. A liar kept an archive's search open, after the honest peers had sent all that they had. The archive was then cut off, missed more, and began to install another checkpoint.
 Just then the liar said that it had sent everything. The archive never fetched the receipts of its second absence, though two honest peers had them.
 
 ## The cause
@@ -25,6 +25,6 @@ Nothing. The load that follows began it anew in any case.
 
 ## The independent attack
 
-An independent reviewer found nothing, in 30 runs of the simulator that are not in CI. The liar ended its log 0, 0.2 or 2 s into the second install, and the archive's disk jobs took 0.5 or 3 s.
+An independent model found nothing, in 30 runs of the simulator that are not in CI. The liar ended its log 0, 0.2 or 2 s into the second install, and the archive's disk jobs took 0.5 or 3 s.
 Each was run with no other fault, with the install stalled for 40 s, with both honest peers cut off for 30 s, with a full disk for 30 s, and with a power cut.
 The archive got all 94 receipts each time, and none twice. With the fix taken out, it had only 2 of them in 12 of those runs. No real processes were run.

@@ -19,6 +19,6 @@ Whoever sends a transfer with a reference from the hot key, by hand, now also ha
 In `crates/merchant/tests/service/machines.rs`, `a_transfer_that_no_log_remembers_puts_the_rest_in_doubt` failed before the fix, on both databases. Real processes showed the bug on `bbf38ff`, and not with the fix.
 
 ## The independent attack
-An independent reviewer found that writing such a transfer off noted no loss ([Z171](Z171-a-write-off-is-no-loss.md)).
+An independent model found that writing such a transfer off noted no loss ([Z171](Z171-a-write-off-is-no-loss.md)).
 With real processes on both databases, a transfer with a reference was sent by hand. The doubt outlasted a kill, ended with the resumption, and did not come back when the database was restored to before that transfer.
 A service that `8fbde3f` had halted for this reason stays halted when it is upgraded, but notes no loss for that old halt.

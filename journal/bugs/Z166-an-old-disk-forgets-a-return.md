@@ -18,4 +18,4 @@ One empty file in memory, until the others have checked in.
 In `crates/merchant/tests/service/machines.rs`, `an_old_disk_does_not_forget_a_return` failed before the fix, on PostgreSQL.
 
 ## The independent attack
-An independent reviewer read the fix, found nothing, and ran only its test. It was found by the attack on Z149.
+An independent model read the fix, found nothing, and ran only its test. It was found by the attack on Z149.

@@ -19,5 +19,5 @@ One more query for each look at a payout.
 In `crates/merchant/tests/service/machines.rs`, `resolving_does_not_revive_a_cancelled_payout` and `a_look_that_began_before_the_loss_was_noted_does_not_revive_a_cancelled_payout` failed before the fix, on both databases.
 
 ## The independent attack
-It was found by the attack on [Z106](Z106-a-repeat-revives-a-payout.md). An independent reviewer then lost the cancellations of a withdrawal and a refund, with real processes on both databases.
+It was found by the attack on [Z106](Z106-a-repeat-revives-a-payout.md). An independent model then lost the cancellations of a withdrawal and a refund, with real processes on both databases.
 A waiting look, a repeat, an approval and both ways of resolving all got `catching_up`.

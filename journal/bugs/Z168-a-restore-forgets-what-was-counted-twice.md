@@ -18,5 +18,5 @@ The log's entries have a new optional field, `opening`. It is written a few time
 In `crates/merchant/tests/service/missing.rs`, `a_backup_from_before_the_feed_showed_the_opening_balance_expires_no_paid_invoice` failed before the fix, on both databases.
 
 ## The independent attack
-It was found by the attack on Z145. An independent reviewer then gave two instances on PostgreSQL different opening balances, and restored the database four times, with them stopped and with them running.
+It was found by the attack on Z145. An independent model then gave two instances on PostgreSQL different opening balances, and restored the database four times, with them stopped and with them running.
 Each time the balance was right five seconds later, and nothing was missing. No invoice was overdue in those runs. The books take the setting of whichever instance last starts or copies back such an entry, so change it on every instance.

@@ -41,7 +41,7 @@ In `crates/merchant/tests/service/machines.rs`, `a_witness_that_was_hidden_for_o
 `nor_is_one_that_was_out_of_reach_for_one_run` is expected to fail, on both databases. A folder that is moved aside stands for the mount.
 
 ## The independent attack
-An independent reviewer ran real processes whose witnesses' folder was behind a link, as `/var/run` is. A send log of `8fbde3f`, and one of `dce7b7c`, were upgraded in place.
+An independent model ran real processes whose witnesses' folder was behind a link, as `/var/run` is. A send log of `8fbde3f`, and one of `dce7b7c`, were upgraded in place.
 Then came kills, a restored backup and an empty database. The treasury was signing after each, and the log noted the real path. Nothing was found. Mounts were not tried again.
 
 The bug was shown by the attack on Z148.

@@ -28,7 +28,7 @@ Nothing while there is room.
 
 ## The independent attack
 
-An independent reviewer found no way past the room with shared batches, but two beside it, in the simulator. A receipt or a certificate could still bring in a whole batch unweighed ([Z181](Z181-a-certificate-brings-its-batch.md)).
+An independent model found no way past the room with shared batches, but two beside it, in the simulator. A receipt or a certificate could still bring in a whole batch unweighed ([Z181](Z181-a-certificate-brings-its-batch.md)).
 And entries that were never logged could make a disk seem full ([Z180](Z180-copies-make-a-disk-seem-full.md)). Both are fixed.
 
 By reading, a batch can be logged twice for one answer if it is forgotten halfway through, which takes two million transfers of other batches in memory. An archive's late receipts are not weighed, but an archive has no budget.

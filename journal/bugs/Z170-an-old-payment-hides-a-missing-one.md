@@ -44,7 +44,7 @@ In `crates/merchant/tests/service/missing.rs`, `an_old_payment_does_not_stand_in
 `a_payment_from_just_before_the_opening_does_not_stand_in_for_a_missing_one` is expected to fail.
 
 ## The independent attack
-An independent reviewer ran honest cases with real processes, on SQLite, with four validators and two gateways. In each of these an unpaid invoice expired, nothing was called missing, and no doubt was left:
+An independent model ran honest cases with real processes, on SQLite, with four validators and two gateways. In each of these an unpaid invoice expired, nothing was called missing, and no doubt was left:
 - An account that was paid without a stop from over a minute before `init`, through its first start and a kill.
 - A database and a send log of `8fbde3f`, and of `dce7b7c`, with old payments, upgraded in place while a top-up and an invoice's payment came. Then a kill, a restored backup and an empty database.
 

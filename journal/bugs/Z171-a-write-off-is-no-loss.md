@@ -19,7 +19,7 @@ From such a write-off until the resumption, unknown ids get `may_be_forgotten`, 
 In `crates/merchant/tests/service/machines.rs`, `a_written_off_transfer_that_no_log_remembers_puts_the_rest_in_doubt` failed before the fix, on SQLite. It passes on both databases.
 
 ## The independent attack
-It was found by the attack on Z165. An independent reviewer then ran these in the tests' harness, on both databases, and got no wrong answer. They are not in CI.
+It was found by the attack on Z165. An independent model then ran these in the tests' harness, on both databases, and got no wrong answer. They are not in CI.
 
 | What was done | What happened |
 |---|---|

@@ -31,7 +31,7 @@ In 800 more, copies came at any time, but each for under 2 s, which is too short
 
 ## The independent attack
 
-An independent reviewer found no stall. In the simulator four validators rebooted together, each with over 20,000 locks, which is six pages, on links of up to 1, 150 and 400 ms. They voted after 10.8, 13.4 and 18.4 s, and without the fix after 13.3, 12.6 and 21.6 s.
+An independent model found no stall. In the simulator four validators rebooted together, each with over 20,000 locks, which is six pages, on links of up to 1, 150 and 400 ms. They voted after 10.8, 13.4 and 18.4 s, and without the fix after 13.3, 12.6 and 21.6 s.
 With one of them 3,000 entries behind, at 150 ms, it was 18.3 s against 16.5 s. Each is one run, and a real process first waits 6 s.
 Seven real processes, of a debug build with Z174's fix, all rebooted under the outside check's load (`-acts reboot-all`, seeds 43, 68 and 72). The last voted after 18.0, 19.9 and 17.3 s, and only J21's flagged reads were found. Their load was light, so no report there was long.
 

@@ -27,7 +27,7 @@ A reboot of all waits for its slowest validator, by at most 3 s. A liar, or one 
 
 ## The independent attack
 
-An independent reviewer ran about 70 cases in the simulator, with seven validators, one run each. A real process first waits 6 s more. Each rule's planted bug is caught, as is Z173's.
+An independent model ran about 70 cases in the simulator, with seven validators, one run each. A real process first waits 6 s more. Each rule's planted bug is caught, as is Z173's.
 
 - **No stall.** The wait begins once for each fence, and no peer can move its end. A peer that rebooted every 1.5 s, or first appeared during the wait and then died, made a reboot of all take 13.1 s.
   A validator that was killed during the wait, or exposed as an old disk, began again, and voted 7 s later. With boots 0.5 to 12 s apart, in four orders, the four that were watched voted within 7.4 s of the last boot.

@@ -26,5 +26,5 @@ Z66 is open again. It is only a delay.
 
 ## The independent attack
 
-An independent reviewer compared the code with that before `f529ed8`. The clocks, the rest of the replica's part in that fix, and their unit tests are the same to the byte. `rejoin.rs` and `recovery.rs` differ only by [Z174](Z174-the-last-to-report.md) and Z176.
+An independent model compared the code with that before `f529ed8`. The clocks, the rest of the replica's part in that fix, and their unit tests are the same to the byte. `rejoin.rs` and `recovery.rs` differ only by [Z174](Z174-the-last-to-report.md) and Z176.
 The test above passes. No new route through a falling fence was tried.

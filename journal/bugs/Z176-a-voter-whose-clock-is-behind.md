@@ -25,7 +25,7 @@ A peer that is in reach and cannot report, as while it recovers, now also holds 
 
 ## The independent attack
 
-An independent reviewer tried to make the wait endless, or to have it repeated, and could not. By reading, its start is set once for each fence, and nothing that a peer says can move it.
+An independent model tried to make the wait endless, or to have it repeated, and could not. By reading, its start is set once for each fence, and nothing that a peer says can move it.
 These runs of the simulator are not in CI. Seven validators took part, and with no fault all voted 10.7 s after rebooting together. Most faults were tried at five moments, from 5 to 12.9 s after the reboot. No real processes were run, and no new double spend was sought.
 
 | Beside the reboot | When the other six voted |

@@ -40,7 +40,7 @@ Relaying now begins 2 s after a cut or a pause, and not 4. No format changed.
 
 ## The independent attack
 
-An independent reviewer stalled links only towards the peer, with real processes. That could still keep a validator behind for over a minute, which is [Z182](Z182-requests-that-never-arrive.md), and is fixed. So could a link that is very slow that way, which is [Z183](Z183-requests-that-trickle.md), and is open.
+An independent model stalled links only towards the peer, with real processes. That could still keep a validator behind for over a minute, which is [Z182](Z182-requests-that-never-arrive.md), and is fixed. So could a link that is very slow that way, which is [Z183](Z183-requests-that-trickle.md), and is open.
 
 Peers of `8fbde3f` send heartbeats and pieces just as this build does. Among them, the payment took 2.0 s on good links. With answers at 20 KB/s it took 4.9 s, as on `8fbde3f`, and at 10 KB/s, where one piece takes over 2 s, 7.5 s.
-By reading, heartbeats wait for neither the rules nor the disk. The reviewer did not run a starved committee.
+By reading, heartbeats wait for neither the rules nor the disk. The reviewing model did not run a starved committee.

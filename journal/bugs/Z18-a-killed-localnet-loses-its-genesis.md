@@ -24,5 +24,5 @@ One sync for each file. A kill may leave a `.draft` file, which the next start r
 
 ## The independent attack
 
-An independent reviewer killed `lantern localnet --prepare` of `bbf38ff` at random moments, 256 times as it resumed. The genesis never changed, every settings file could be read after each kill, and the last start succeeded.
+An independent model killed `lantern localnet --prepare` of `bbf38ff` at random moments, 256 times as it resumed. The genesis never changed, every settings file could be read after each kill, and the last start succeeded.
 So did the next start after each of 36 kills while a network was being founded. Most of those left a `.lantern-draft-*` folder beside it, which nothing reads or removes. Power cuts were not tried.

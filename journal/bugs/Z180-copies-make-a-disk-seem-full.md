@@ -27,5 +27,5 @@ A validator that is really full may find that out one fetch later.
 
 ## The independent attack
 
-An independent reviewer ran [600 seeds in which the rules were told their room](Z181-a-certificate-brings-its-batch.md#the-independent-attack), with no violation.
+An independent model ran [600 seeds in which the rules were told their room](Z181-a-certificate-brings-its-batch.md#the-independent-attack), with no violation.
 By reading, an answer that is now dropped early was ignored before too, and a late answer to the fetch under way is still taken.

@@ -25,7 +25,7 @@ Nothing while 16 MiB of the budget are left, but for two lookups for each certif
 
 ## The independent attack
 
-`--cramped` never tells the rules their room, so no seed reaches this code. An independent reviewer added that to the simulator for one experiment, by the rule of `pruner.rs`, and ran 600 seeds with `--reboots --cramped`, half of them with a lower ceiling.
+`--cramped` never tells the rules their room, so no seed reaches this code. An independent model added that to the simulator for one experiment, by the rule of `pruner.rs`, and ran 600 seeds with `--reboots --cramped`, half of them with a lower ceiling.
 They refused 135 certificates and 40 other messages for lack of room, and had no violation. On the 300 seeds that were also run without it, the longest calm was the same.
 
 By reading, a collector does not weigh the certificate that it makes itself. That is one batch of stuck locks at a time, and was not run.

@@ -35,7 +35,7 @@ A busy peer whose connection breaks so soon is relayed to for 20 s, as before Z1
 
 ## The independent attack
 
-An independent reviewer ran four real validators, with one's links behind a proxy.
+An independent model ran four real validators, with one's links behind a proxy.
 
 - **Stalls:** at the first write of over 120 or 200 bytes, the payment took 5 to 8 s. It took 7.6 s if the peer's hanging up was hidden too.
 - **Links that break every 5 or every 22 s:** over 50 payments each needed that validator. The first took about 2 s, and no other over 1.1 s. Nothing was relayed.

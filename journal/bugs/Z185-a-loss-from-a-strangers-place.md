@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent reviewer suspected it by reading, and another showed it with four scripted validators. A subscriber missed a payment, and was told of no gap.
+An independent model suspected it by reading, and another showed it with four scripted validators. A subscriber missed a payment, and was told of no gap.
 It takes much. One validator lies, two lose their feeds, and the fourth is put on an older disk, prunes it, and gets the newer back. The subscriber has a backlog meanwhile, and then moves to another gateway.
 
 ## The cause
@@ -26,6 +26,6 @@ Nothing. A cursor goes back no further than what its subscriber has yet to be sh
 
 ## The independent attack
 
-A reviewer read every other place that records a loss, and found none that takes a stranger's position. The test fails again with the fix taken out.
+A reviewing model read every other place that records a loss, and found none that takes a stranger's position. The test fails again with the fix taken out.
 In 1,500 random runs, the only validator that could show a payment swapped disks and pruned, while strangers invented cursors and the subscriber paused and changed gateways. None missed a payment without a gap, and 1,291 had no gap.
 That is weak evidence, since the same runs did not find this bug with the fix taken out.

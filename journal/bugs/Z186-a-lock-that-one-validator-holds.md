@@ -65,10 +65,10 @@ In `wallet.rs` they are `a_restored_wallet_signs_no_rival_of_a_lock_that_only_a_
 ## The independent attack
 
 The part for up to seven held. On real processes, one validator of four held the lock, another was paused, and a restored folder paid with a timeout of 15, 2 or 1 s. Each time it finished the old transfer first, within a second.
-The same reviewer wrote the part for larger committees, and saw the same with ten validators, in 12 runs of 12. For 20 s, 3,000 connections from 20 addresses then asked that committee's gateway 7,700 times a second, while a validator was paused again and again.
+The same reviewing model wrote the part for larger committees, and saw the same with ten validators, in 12 runs of 12. For 20 s, 3,000 connections from 20 addresses then asked that committee's gateway 7,700 times a second, while a validator was paused again and again.
 The gateway held at most 233 MiB, and `curl` at another address was always answered within 0.9 s.
 
-Another reviewer ran 100 real validators, on eleven cores that other work shared. With 33 paused, account information took 1 s once, and then at most 0.65 s. The gateway held at most 220 MiB, even after a flood.
+Another reviewing model ran 100 real validators, on eleven cores that other work shared. With 33 paused, account information took 1 s once, and then at most 0.65 s. The gateway held at most 220 MiB, even after a flood.
 That flood did harm, as "What it cost" says. By reading, the merchant service asks about once a second, far below the new rate. A flood about an account with many locks was not run.
 
 A third attacked the count of long answers and the wallet's longer wait, and found [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md). The routes by a refusal, by one honest long answer and by a turn each proved real, and got their tests.

@@ -15,7 +15,7 @@ that reads them and does not write them. There was none.
 
 There is none. A build that did not write those records would have all three bugs again, and a released build cannot be taught to read them. We kept the fixes.
 
-An independent reviewer tried keeping the old label, by putting it back by hand on a store that `d85ef45` had run for three payments. `8fbde3f` opened that store, voted, and carried a payment that needed its vote.
+An independent model tried keeping the old label, by putting it back by hand on a store that `d85ef45` had run for three payments. `8fbde3f` opened that store, voted, and carried a payment that needed its vote.
 So raising the label only at the first new record would let some stores go back. But any sender can cause such a record, with a long run, so that would not keep D77. **Do not change a label by hand:** by its code, the old build takes such a record for damage, and empties the store.
 A tool that rewrites the log in the old records could keep the promise. It was not built, so this is open, and not impossible.
 
@@ -31,7 +31,7 @@ Expected to fail: `the_previous_release_opens_a_store_that_this_one_has_upgraded
 
 ## The independent attack
 
-There is no fix to attack. An independent reviewer tried the way back among four real validators of `bbf38ff`, with the binary of `8fbde3f`. These runs are not in CI.
+There is no fix to attack. An independent model tried the way back among four real validators of `bbf38ff`, with the binary of `8fbde3f`. These runs are not in CI.
 
 | What was done | What happened |
 |---|---|

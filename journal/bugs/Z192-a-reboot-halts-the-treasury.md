@@ -26,4 +26,4 @@ In `crates/merchant/tests/service/machines.rs`, `a_reboot_with_no_restore_needs_
 
 ## The independent attack
 
-There is no fix to attack. An independent reviewer read the argument, and found it sound for a machine that keeps no record elsewhere. Nor can a service with no waiting payout skip the halt: its snapshot may have forgotten a signature that a gateway still holds.
+There is no fix to attack. An independent model read the argument, and found it sound for a machine that keeps no record elsewhere. Nor can a service with no waiting payout skip the halt: its snapshot may have forgotten a signature that a gateway still holds.

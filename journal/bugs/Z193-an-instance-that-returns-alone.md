@@ -27,4 +27,4 @@ In `crates/merchant/tests/service/machines.rs`, `an_instance_that_returns_alone_
 
 ## The independent attack
 
-There is no fix to attack. An independent reviewer read the argument, and found it sound. It needs a database that can go back with no sign of a restart, as from a snapshot of its memory, and the two instances' logs to be the only other record.
+There is no fix to attack. An independent model read the argument, and found it sound. It needs a database that can go back with no sign of a restart, as from a snapshot of its memory, and the two instances' logs to be the only other record.

@@ -44,7 +44,7 @@ Expected to fail: `an_invoice_does_not_expire_when_every_gateway_hides_its_payme
 
 ## The independent attack
 
-There is no fix to attack. An independent reviewer read the first attempt, and agrees that a sum cannot tell a hidden payment from one in flight.
+There is no fix to attack. An independent model read the first attempt, and agrees that a sum cannot tell a hidden payment from one in flight.
 
 ## How it was closed
 

@@ -26,5 +26,5 @@ See Z3.
 
 ## The independent attack
 
-An independent reviewer read the first fix for larger committees. Each peer that dripped doubled the turn of the next, so six liars in a row used up the ten minutes, and an honest peer behind them was never asked.
+An independent model read the first fix for larger committees. Each peer that dripped doubled the turn of the next, so six liars in a row used up the ten minutes, and an honest peer behind them was never asked.
 Each peer now has its own turn's length. Among ten validators in the simulator, eight that drip cost no receipt: `an_archive_gets_each_receipt_once…`.

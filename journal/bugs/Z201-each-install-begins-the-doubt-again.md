@@ -39,4 +39,4 @@ In `crates/sim/tests/traps/reboots.rs`, `a_reboot_ends_though_checkpoints_come_e
 
 ## The independent attack
 
-Two independent reviewers attacked the fix. The first found that it made [Z252](Z252-a-report-that-needs-a-checkpoint.md) easier to reach. The second found [Z261](Z261-a-download-that-was-put-off.md), and undid it.
+Two independent models attacked the fix. The first found that it made [Z252](Z252-a-report-that-needs-a-checkpoint.md) easier to reach. The second found [Z261](Z261-a-download-that-was-put-off.md), and undid it.

@@ -52,7 +52,7 @@ In [`starved.rs`](../../crates/sim/tests/starved.rs), `a_laggard_turns_to_a_gate
 
 ## The independent attack
 
-An independent reviewer switched the fix off and on, and found no harm in it. Its two tests fail without it. With real processes and the limit of 120 bytes, the payment took 15.6 s, and was not made in 45 s without it.
+An independent model switched the fix off and on, and found no harm in it. Its two tests fail without it. With real processes and the limit of 120 bytes, the payment took 15.6 s, and was not made in 45 s without it.
 The rest was in the simulator, with a gateway that always offered to relay, and one payment a second that had to be fetched. Each figure is of one run.
 
 - **Busy peers.** Among 16 validators, nothing was relayed if fetches took 5 or 9 s. At 15 s there were 9 copies in two minutes. At 40 s there were 83, for 205 fetches, at a steady 17 to 27 each half minute. They ended once the peers were quick.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent reviewer attacked [Z3's fix](Z3-a-liar-keeps-an-archive-waiting.md) with real processes. An archive installed a checkpoint while the one peer that had its receipts was down, and an indexer read all that there was.
+An independent model attacked [Z3's fix](Z3-a-liar-keeps-an-archive-waiting.md) with real processes. An archive installed a checkpoint while the one peer that had its receipts was down, and an indexer read all that there was.
 The archive later fetched the receipts, while the indexer was away. With that peer gone again, the indexer's history never became complete, though the archive had all of it.
 
 ## The cause
@@ -34,4 +34,4 @@ The second case also ran once by hand, with real validators and a real indexer. 
 ## The independent attack
 
 The author of the second part attacked the first. If the later checkpoint was larger than the one that the indexer had skipped, real processes became complete with the first part alone.
-Another reviewer attacked the second part with scripted validators, and found nothing. Two named an installed checkpoint in every page, as `8fbde3f` does, and a liar named one that nobody will make. An indexer with holes followed new payments, never called itself complete, and was exact once an archive exported. That is `feeds_that_always_need_a_checkpoint…`. Once by hand, three real validators of `8fbde3f`, one of which had installed a checkpoint, ran beside a new archive. An indexer named the 14,000 receipts that it lacked, and became complete after the holder was back.
+Another reviewing model attacked the second part with scripted validators, and found nothing. Two named an installed checkpoint in every page, as `8fbde3f` does, and a liar named one that nobody will make. An indexer with holes followed new payments, never called itself complete, and was exact once an archive exported. That is `feeds_that_always_need_a_checkpoint…`. Once by hand, three real validators of `8fbde3f`, one of which had installed a checkpoint, ran beside a new archive. An indexer named the 14,000 receipts that it lacked, and became complete after the holder was back.

@@ -26,4 +26,4 @@ The explorer's test takes a few seconds more. The product did not change.
 Each of the five passes under the delay that made it fail, and passed 20 times on a loaded machine. [The changes are listed](../replaced-tests.md#tests-of-the-demo-and-of-the-browser-wallet-wait-for-what-lags).
 
 ## The independent attack
-An independent reviewer read the changes, and [found them as strict](../replaced-tests.md#tests-of-the-demo-and-of-the-browser-wallet-wait-for-what-lags). They were not attacked in any other way.
+An independent model read the changes, and [found them as strict](../replaced-tests.md#tests-of-the-demo-and-of-the-browser-wallet-wait-for-what-lags). They were not attacked in any other way.

@@ -26,4 +26,4 @@ Nothing. No limit or assertion changed.
 Under what had forced each failure, the mended test passed. No failure of `siblings.rs` was seen or forced.
 
 ## The independent attack
-An independent reviewer read the changes, and [found them as strict](../replaced-tests.md#four-faults-of-set-ups-that-showed-only-now-and-then). They were not attacked in any other way.
+An independent model read the changes, and [found them as strict](../replaced-tests.md#four-faults-of-set-ups-that-showed-only-now-and-then). They were not attacked in any other way.

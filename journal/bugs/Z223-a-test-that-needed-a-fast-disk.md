@@ -22,4 +22,4 @@ Nothing. No limit, workload or assertion changed.
 The mended test passed 28 times on an overloaded machine. Ten of those runs had about 16 ms added to each sync, and in eight all its processes were paused now and then.
 
 ## The independent attack
-An independent reviewer read the changes, and [found them as strict](../replaced-tests.md#the-overtaken-download-no-longer-needs-a-fast-disk). They were not attacked in any other way.
+An independent model read the changes, and [found them as strict](../replaced-tests.md#the-overtaken-download-no-longer-needs-a-fast-disk). They were not attacked in any other way.

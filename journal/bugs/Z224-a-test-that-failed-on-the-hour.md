@@ -18,4 +18,4 @@ Nothing. No limit, workload or assertion changed.
 The three passed 20 times on an overloaded machine. None of those runs crossed a full hour, which no longer has any bearing on them.
 
 ## The independent attack
-An independent reviewer read the changes, and [found them as strict](../replaced-tests.md#no-turn-begins-during-the-tests-that-must-have-no-checkpoint). They were not attacked in any other way.
+An independent model read the changes, and [found them as strict](../replaced-tests.md#no-turn-begins-during-the-tests-that-must-have-no-checkpoint). They were not attacked in any other way.

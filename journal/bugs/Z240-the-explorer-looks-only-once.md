@@ -31,7 +31,7 @@ The test that CI failed is unchanged. A copy of it that pauses the indexer passe
 
 ## The independent attack
 
-An independent reviewer looked for other causes of the same timeout, mostly with copies of the demo's test.
+An independent model looked for other causes of the same timeout, mostly with copies of the demo's test.
 
 | What was forced | What happened |
 |---|---|

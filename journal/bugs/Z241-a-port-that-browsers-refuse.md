@@ -25,5 +25,5 @@ Nothing. The test of the range, `ports_are_chosen_outside_the_ephemeral_range_if
 
 ## The independent attack
 
-An independent reviewer confirmed that Chromium refuses port 10080 and connects to 10100, and looked for other code that chooses ports.
+An independent model confirmed that Chromium refuses port 10080 and connects to 10100, and looked for other code that chooses ports.
 `free_port` in `scripts/lib.sh` can still choose 10080 if there is no room above the ephemeral range, but no browser or `fetch` uses its ports. The demo's test chooses from 61,000 up. Nothing was changed.

@@ -25,5 +25,5 @@ It failed without the fix, and passed 20 times of 20 with it, on a loaded machin
 
 ## The independent attack
 
-An independent reviewer tried it in Chromium. A payment kept the focus when the indexer began to call itself incomplete, and the page did not scroll. A new payment took neither the focus nor the text from the search box.
+An independent model tried it in Chromium. A payment kept the focus when the indexer began to call itself incomplete, and the page did not scroll. A new payment took neither the focus nor the text from the search box.
 The focus is lost only with the thing that had it: a payment that the indexer no longer lists, or the "Show more" button of a failed look, once a later look succeeds. Nothing was changed.

@@ -29,7 +29,7 @@ In `crates/merchant/tests/service/missing.rs`, `an_opening_time_that_is_yet_to_c
 `cancelling_an_invoice_that_a_wrong_opening_time_holds_ends_the_doubt` shows the way out.
 
 ## The independent attack
-An independent reviewer ran Z170's case against the fix, in the tests' harness, with `opened_at` an hour ahead. An invoice that was paid in time expired, where it had been held. So the fix was undone.
+An independent model ran Z170's case against the fix, in the tests' harness, with `opened_at` an hour ahead. An invoice that was paid in time expired, where it had been held. So the fix was undone.
 
 The bug itself was confirmed by the attack on Z170.
 

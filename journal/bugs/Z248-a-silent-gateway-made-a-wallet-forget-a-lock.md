@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent reviewer found it in the fix of [Z186](Z186-a-lock-that-one-validator-holds.md). A new folder with a short timeout asks an honest gateway and a silent one for its locks, and runs out of time.
+An independent model found it in the fix of [Z186](Z186-a-lock-that-one-validator-holds.md). A new folder with a short timeout asks an honest gateway and a silent one for its locks, and runs out of time.
 Its next call, through a gateway that does not show the lock, signs a rival.
 
 By reading, one `lantern pay` after a restore is enough. It gives the gateways a third of its timeout, and then goes to the validators whatever came of that. Its own question to them may miss the lock.
@@ -39,7 +39,7 @@ The wait of [Z267](Z267-a-repeat-skips-an-earlier-lock.md) could then also follo
 
 ## The independent attack
 
-An independent reviewer ran both SDKs against their fake gateways, and found that the first fix missed TypeScript, and the read after the look.
+An independent model ran both SDKs against their fake gateways, and found that the first fix missed TypeScript, and the read after the look.
 
 That fix itself did no harm. A Rust wallet took in a lock from a look that was cut short, and was then asked for the very payment that the lock held, with a stamp and without. None of these paid twice, or gave another transfer's receipt:
 
@@ -52,10 +52,10 @@ That fix itself did no harm. A Rust wallet took in a lock from a look that was c
 
 A lock with a forged signature was not taken in. No real processes were run.
 
-A second reviewer attacked the Rust fix for the read, and found the route that is left. A wallet took in a lock, ran out of time, and was asked for the same amount to the same recipient. The lock stayed open, settled or was beaten, with its receipt kept or pruned.
+A second reviewing model attacked the Rust fix for the read, and found the route that is left. A wallet took in a lock, ran out of time, and was asked for the same amount to the same recipient. The lock stayed open, settled or was beaten, with its receipt kept or pruned.
 Unless told that it was not paid before, the wallet paid only when a receipt showed the lock beaten. Ten such cases with no timeout gave the same answers with the fix and without.
 
-That reviewer wrote the TypeScript fix. A third attacked it with 35 cases, each with the fix and without, against fake gateways and a store in a folder. In none did the wallet pay twice, sign a rival or give another payment's receipt.
+That reviewing model wrote the TypeScript fix. A third attacked it with 35 cases, each with the fix and without, against fake gateways and a store in a folder. In none did the wallet pay twice, sign a rival or give another payment's receipt.
 
 | The case | With the fix |
 |---|---|

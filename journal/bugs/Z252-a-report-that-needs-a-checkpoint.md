@@ -33,7 +33,7 @@ The case was not run on real processes. With the fix, 1,500 seeds with reboots, 
 
 ## The independent attack
 
-An independent reviewer ran scripted schedules in the simulator, with this fix and that of Z201 switched in and out. No real process was run.
+An independent model ran scripted schedules in the simulator, with this fix and that of Z201 switched in and out. No real process was run.
 
 - **With both in, one schedule spent twice that did not with both out:** [Z261](Z261-a-download-that-was-put-off.md). The fix of Z201 was undone. With this one alone, none of the six schedules of that kind was worse than with neither, and one was better.
 - **A prompt report could be missed in three more ways.** A pause of the old disks is mended ([Z263](Z263-a-pause-used-up-the-wait.md)). A full disk is mended only in part, and a hidden checkpoint is open ([Z262](Z262-a-prompt-report-that-cannot-be-followed.md)).

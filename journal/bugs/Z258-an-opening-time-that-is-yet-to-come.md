@@ -3,7 +3,7 @@
 > 2027-01-03, `14838ae`. **Fixed.**
 
 ## How it showed
-An independent reviewer found it in the fix of [Z244](Z244-a-wrong-opening-time-holds-invoices.md), in the tests' harness. `opened_at` was an hour ahead of the service's clock.
+An independent model found it in the fix of [Z244](Z244-a-wrong-opening-time-holds-invoices.md), in the tests' harness. `opened_at` was an hour ahead of the service's clock.
 An invoice was paid in time, and no feed kept the receipt. After a restart, a feed showed a payment of the same amount from before the shop opened. The invoice expired.
 
 ## The cause
@@ -20,7 +20,7 @@ Z244 is wholly open again. With an `opened_at` that is too late, unpaid invoices
 `an_opening_time_that_is_yet_to_come_expires_no_paid_invoice`, in `crates/merchant/tests/service/missing.rs`, failed before the undoing. It also checks that the receipt then pays the invoice.
 
 ## The independent attack
-An independent reviewer found the undoing right and complete. The merchant's sources are exactly those of `68700c7`, no format had changed, and no document still claims Z244's fix. All of `missing.rs` passed.
+An independent model found the undoing right and complete. The merchant's sources are exactly those of `68700c7`, no format had changed, and no document still claims Z244's fix. All of `missing.rs` passed.
 With that fix put back, this bug's test failed, and Z244's first test no longer did.
 
 One more case was run, with `opened_at` an hour ahead: the old payment came, an older database was restored, and `opened_at` was then corrected. The paid invoice was held throughout, and its receipt paid it. With Z244's fix, it expired.

@@ -25,7 +25,7 @@ Z201 is open again. With a small log this schedule spends twice as it always did
 
 ## The independent attack
 
-An independent reviewer found the undoing complete. The rules for starting a download are those of `3287250`, but for what Z252 adds, and no document still promises the fix of Z201.
+An independent model found the undoing complete. The rules for starting a download are those of `3287250`, but for what Z252 adds, and no document still promises the fix of Z201.
 
 In the simulator, 40 schedules of this kind varied the log, the time of the download (0 to 20 s) and a pause. Nine spent twice with the fixes of Z252 and Z263 switched out, which leaves the rules of `3287250`.
 Seven of those nine still do, and no other. They are [Z262](Z262-a-prompt-report-that-cannot-be-followed.md). No real process was run.

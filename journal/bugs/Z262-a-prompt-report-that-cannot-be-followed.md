@@ -43,7 +43,7 @@ Expected to fail: `old_disks_give_no_second_receipt_when_liars_hide_a_checkpoint
 
 ## The independent attack
 
-An independent reviewer ran about 80 schedules in the simulator. The fix stays: it closes its route while the voter stays in reach, and did no harm beyond its cost.
+An independent model ran about 80 schedules in the simulator. The fix stays: it closes its route while the voter stays in reach, and did no harm beyond its cost.
 
 - **No second receipt:** pressure `High` or `Overdrawn`; disks that fill after 7 to 12 s, or get room after 6 to 60 s, if only for 2 ms or only by an overdraft; a voter that reboots too, or a reboot of all.
 - **A second receipt:** the voter goes before there is room (above). Or it reboots while cut off from four of the six others, and so never reports. That is V1, but disks with room were saved by its feed, and full ones are not.

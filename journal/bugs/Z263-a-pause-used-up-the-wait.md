@@ -27,7 +27,7 @@ One that is paused again and again then waits for up to six gaps: with gaps of 1
 
 ## The independent attack
 
-An independent reviewer ran scripted schedules in the simulator, with this fix in and out. No real process was run.
+An independent model ran scripted schedules in the simulator, with this fix in and out. No real process was run.
 
 - **None of 84 schedules spent twice that did not under the rules of `3287250`,** and four no longer did. They varied when the old disks were paused, how long and how often, and how late the other voter was. By reading, the fix can only put off a join.
 - **A pause earlier in the doubt was not allowed for,** and could still let money be spent twice. That is mended, as [Z269](Z269-a-pause-before-a-peer-was-heard.md).

@@ -24,4 +24,4 @@ It passed 60 runs, six at a time. In two of those the segment was still there, a
 
 ## The independent attack
 
-An independent reviewer read the change, and [found the test as strict](../replaced-tests.md#the-unmarked-ordinary-store-has-pruned-before-it-is-killed).
+An independent model read the change, and [found the test as strict](../replaced-tests.md#the-unmarked-ordinary-store-has-pruned-before-it-is-killed).

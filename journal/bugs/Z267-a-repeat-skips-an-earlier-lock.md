@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent reviewer found it while attacking the fix of [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md). A restored TypeScript wallet is shown two locks, and its call then runs out of time.
+An independent model found it while attacking the fix of [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md). A restored TypeScript wallet is shown two locks, and its call then runs out of time.
 It is asked for the payment that the second lock holds, and says `pending` each time, though the fake gateway is healthy. After `sync()`, both settle, once each. No money is lost, and no answer is false.
 
 The bug is older than that fix: it also shows if the time ends while the first lock is being sent. The fix adds a look that is cut short as a way in.
@@ -29,10 +29,10 @@ In [`earlier-locks.test.ts`](../../sdk/typescript/test/earlier-locks.test.ts), "
 
 ## The independent attack on the first fix
 
-A second reviewer ran 15 cases against a fake gateway, without the fix and with its first version: five locks, concurrent calls, several wallets on one store, beaten slots, a payment that another copy of the key had made, and stalled or silent gateways.
+A second reviewing model ran 15 cases against a fake gateway, without the fix and with its first version: five locks, concurrent calls, several wallets on one store, beaten slots, a payment that another copy of the key had made, and stalled or silent gateways.
 The fix added no double payment and no equivocation, and every call ended on time.
 
-That version caught up on every claim. So a later lock that could not settle made a confirmed payment wait out its time, and say `pending`. The reviewer added the limit, and ran the cases again.
+That version caught up on every claim. So a later lock that could not settle made a confirmed payment wait out its time, and say `pending`. The reviewing model added the limit, and ran the cases again.
 The cost and what is left come from the same runs.
 
 A third attacked the limit, with 160 random cases against the fake gateway, each without the fix and with its final form. They had two to five claims, with gaps, and slots that had settled or were beaten.

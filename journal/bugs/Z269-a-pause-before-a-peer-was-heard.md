@@ -29,7 +29,7 @@ One that stalls again and again needs up to six more ticks.
 
 ## The independent attack
 
-An independent reviewer ran 497 scripted schedules in the simulator, with this fix in and out. They varied when the old disks were paused and for how long, their clocks, how late the other voter was, and whether it doubted too, or left again.
+An independent model ran 497 scripted schedules in the simulator, with this fix in and out. They varied when the old disks were paused and for how long, their clocks, how late the other voter was, and whether it doubted too, or left again.
 The test above fails with the fix out.
 
 - **93 schedules no longer spend twice, and 22 do that did not.** All 22 are within [the stated limit](../../docs/design.md#the-limit-on-recovery), so the fix stays:

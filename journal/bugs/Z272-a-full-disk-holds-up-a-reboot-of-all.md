@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent reviewer found it while attacking the fix of [Z262](Z262-a-prompt-report-that-cannot-be-followed.md). All four validators reboot. One has a full disk, and lacks a payment that the others have settled.
+An independent model found it while attacking the fix of [Z262](Z262-a-prompt-report-that-cannot-be-followed.md). All four validators reboot. One has a full disk, and lacks a payment that the others have settled.
 **None of them votes until that one has room.** Among seven it takes two such disks, and one holds up only itself. No money is lost, and no answer is false. In the simulator it is the same without that fix.
 
 On four real processes, with a budget of 1 MiB for one and turns of nearly an hour, all four still doubted after 35 s. With a larger budget and a restart of that one, a payment settled about 4 s later.

@@ -30,7 +30,7 @@ If clocks keep falling back to before the fence, at intervals of under 3 s, a re
 
 ## The independent attack
 
-An independent reviewer ran about 400 scripted schedules in the simulator, with this fix in and out. Clocks were fast, slow, or stepped either way by up to a day, with and without a pause. The other voter was heard from or not, in doubt or not, and stayed or left.
+An independent model ran about 400 scripted schedules in the simulator, with this fix in and out. Clocks were fast, slow, or stepped either way by up to a day, with and without a pause. The other voter was heard from or not, in doubt or not, and stayed or left.
 The test above fails with the fix out. The trial on 497 schedules was not repeated.
 
 - **No schedule spends twice that did not before.** Of the 318 in which the old disks' clocks were free to step back, 29 no longer do. So the fix also mends a clock that is set back before the last 3 s.

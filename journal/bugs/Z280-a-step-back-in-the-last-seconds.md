@@ -27,7 +27,7 @@ By reading, nothing on right clocks. After such a step, a validator that lacks a
 
 ## The independent attack
 
-An independent reviewer ran 420 schedules in the simulator, with the fix in and out. One, two, four or all clocks were set back by 1.9 s to a day, between 9.5 s and 12.7 s: for good, for a while, or again and again. The test above fails with the fix out. The fix stays.
+An independent model ran 420 schedules in the simulator, with the fix in and out. One, two, four or all clocks were set back by 1.9 s to a day, between 9.5 s and 12.7 s: for good, for a while, or again and again. The test above fails with the fix out. The fix stays.
 
 - **Nothing newly spent twice.** Of 96 schedules with two old disks, 45 no longer do. 33 still do, and in each the old disks had joined before the third voter was back in reach, which is [the limit on recovery](../../docs/design.md#the-limit-on-recovery). So a step does not always begin the 3 s again: one of 4 s at 12.7 s did not, nor did one of the other four clocks then.
 - **One new stall, for as long as the clock is wrong.** Seven reboot, one dies at 9 s, and at 12 s one, two or all clocks go back by a day and stay there. The six had all joined a second later, and now had not after a minute. The same step at 10.05 s stalled them before the fix too. Where the clocks were set right again, all joined within 6 s of that.

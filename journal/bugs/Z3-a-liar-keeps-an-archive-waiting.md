@@ -33,7 +33,7 @@ With every validator an archive, 1,000 simulated worlds broke no promise. The sl
 
 ## The independent attack
 
-An independent reviewer found that late receipts did not reach indexers, which is [Z21](Z21-late-receipts-not-listed.md).
+An independent model found that late receipts did not reach indexers, which is [Z21](Z21-late-receipts-not-listed.md).
 In the simulator, the archive was killed in each of the 40 ms around its install, and then restarted, rebooted or recovered on that disk. All 120 runs ended with each receipt once.
 `an_archive_that_is_killed_as_it_installs…` keeps the case in which the list is logged and nothing is installed.
 Real stores of `8fbde3f` and `8379158` upgraded in place, one validator at a time, and kept their receipts.

@@ -28,5 +28,5 @@ Two lookups for each new sender that has a home elsewhere. The memory, about 15 
 The same 50 wallets were given other rhythms, for 55 s. All were paid with tries of 1 to 5 s and rests of 1 to 10 s. With tries of 3 s and rests of 20 s only 25 were, since a slot was then forgotten after 8 to 16 s.
 Such a wallet would never have been paid while the fault lasted, which breaks P5. So time alone now drops no slot.
 
-An independent reviewer then brought a withdrawn slot back after 17 s and after 120 s, at a gateway that was cut off. An unfunded transfer got its true refusal, and not `pending`, and its sound rival was then confirmed once.
+An independent model then brought a withdrawn slot back after 17 s and after 120 s, at a gateway that was cut off. An unfunded transfer got its true refusal, and not `pending`, and its sound rival was then confirmed once.
 That is `an_old_withdrawal_neither_hides_a_refusal_nor_keeps_a_transfer_from_its_home`, in `gateway-rules/tests/gateway/siblings.rs`. By reading, an old entry only decides where a sender waits, and changes no answer.

@@ -8,8 +8,6 @@ Models found these, as testers and as readers. None has a test in CI. Each gets 
 |---|---|---|---|
 | Z3307 | Wallets choose a near gateway, so two devices in two regions can split the votes ([W27](W27-two-devices-split-the-votes.md)) | Only read in the code | One order of gateways, unless the key has one device. [That more than doubles a tap](../decisions/paying-with-no-read.md#one-order-of-gateways) |
 
-A twin of a fixed bug was seen, and left:
-
-- ClickHouse's password may go over plain HTTP.
+A twin of a fixed bug was seen too, and has since been fixed as [Z4220](Z4220-a-clickhouse-password-in-the-clear.md).
 
 Z3108, Z3112, Z3202 and Z3207 were found with these, and have [their own entry](../decisions/a-shop-that-is-far-or-busy.md).

@@ -2,7 +2,7 @@
 
 > 2027-01-09, `806db036`. Rank 2. **Fixed.**
 
-A model found it, as a reviewer of `806db036`.
+A model found it, as a reviewing model of `806db036`.
 
 **How it showed.** On a real network:
 

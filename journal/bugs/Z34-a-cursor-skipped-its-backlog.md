@@ -35,7 +35,7 @@ Their older cursors are written by hand. A real gateway of `41281c3` was given a
 
 ## The independent attack
 
-A reviewer read the merge (`971d717`) against the validator's side, for cursors, holes, losses and polls under way, and found no miss after reboots or restores. The same reviewer then added the mark.
+A reviewing model read the merge (`971d717`) against the validator's side, for cursors, holes, losses and polls under way, and found no miss after reboots or restores. The same reviewing model then added the mark.
 
 Another attacked that. `a_flood_of_unmarked_cursors_hides_nothing` sends 500, of former, current and later incarnations, around a marked one: its subscriber missed nothing, and was told of no gap.
 A second restore did make the merge miss a payment: [Z37](Z37-a-second-restore-hid-a-payment.md). Cursors of later incarnations led to [Z36](Z36-a-cursor-delayed-new-payments.md).

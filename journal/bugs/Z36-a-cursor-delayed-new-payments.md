@@ -27,4 +27,4 @@ Nothing that we know of.
 
 It held. `no_invented_cursor_delays_others_new_payments_after_a_reboot_or_a_restore` sends 768 cursors, each from its own client: of former, current and later incarnations, marked and not, from the feed's start to beyond its end.
 They come while the gateway has yet to hear of a reboot or a restore of every validator, and while it finds out. Each new payment was shown within 400 ms.
-The same reviewer found [Z185](Z185-a-loss-from-a-strangers-place.md) nearby, which this fix did not cause.
+The same reviewing model found [Z185](Z185-a-loss-from-a-strangers-place.md) nearby, which this fix did not cause.

@@ -27,5 +27,5 @@ One position for each subscriber at each validator. A cursor from just after a r
 
 ## The independent attack
 
-An independent reviewer found no miss in 280 random runs. In each, the only validator that showed payments was given any of its earlier disks, again and again, while six subscribers paused and changed gateways. Half also pruned.
+An independent model found no miss in 280 random runs. In each, the only validator that showed payments was given any of its earlier disks, again and again, while six subscribers paused and changed gateways. Half also pruned.
 That is weak evidence for this fix: 100 of those runs also passed with either half of it taken out. So they were not kept, and the second test above was written by hand.

@@ -24,5 +24,5 @@ An archive whose disk is full waits for room, for up to ten minutes, before it i
 
 ## The independent attack
 
-An independent reviewer found, by reading, that a real archive is never told of its room, since it has no budget (`pruner.rs`). So these rules act only in the simulator.
+An independent model found, by reading, that a real archive is never told of its room, since it has no budget (`pruner.rs`). So these rules act only in the simulator.
 A real archive whose file system fills stops and says so, whether it is exporting or voting. The test still passes now that [an archive waits only 15 s](Z3-a-liar-keeps-an-archive-waiting.md), since time without room does not count.

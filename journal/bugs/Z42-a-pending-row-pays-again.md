@@ -43,11 +43,11 @@ All but three, in `cli/tests`, are in `client/tests/sdk/copies.rs`. `wherever_an
 `a_payouts_rows_go_together_after_the_first_even_in_a_restored_copy` shows the good path.
 
 ## The independent attack
-The first fix looked for the stamp only in the last 4,096 slots. The second paid twice if the sender was paused. The third, `835f58a`, still sent payouts and runs of over 16 rows together, and two copies' payouts could then repeat a row. Its reviewer wrote the homes.
+The first fix looked for the stamp only in the last 4,096 slots. The second paid twice if the sender was paused. The third, `835f58a`, still sent payouts and runs of over 16 rows together, and two copies' payouts could then repeat a row. Its reviewing model wrote the homes.
 
-That reviewer also found that `finish --not-paid-before` released every look-alike, where the message had named one. `the_word_for_one_held_row_releases_no_other` failed before that was mended. An outbox in the format of `8fbde3f`, with rows pending, paid each once.
+That reviewing model also found that `finish --not-paid-before` released every look-alike, where the message had named one. `the_word_for_one_held_row_releases_no_other` failed before that was mended. An outbox in the format of `8fbde3f`, with rows pending, paid each once.
 
-A second reviewer attacked the homes, and found four ways to pay a row twice. Each has a test in `copies.rs` that failed before it was mended.
+A second reviewing model attacked the homes, and found four ways to pay a row twice. Each has a test in `copies.rs` that failed before it was mended.
 
 | What happened | Its test |
 |---|---|
@@ -62,7 +62,7 @@ After that, 1,051 random histories of three copies repeated no row. They mixed t
 A payout by the real binary of `41281c3` was killed with 600 rows pending. The new one, killed twice more, paid each once. So did three copies that took turns at 5,000 rows, and were killed six times.
 The merchant service and the lab do not use `Wallet`, and the demo's faucet pays with no key, so none of them is slower.
 
-A third reviewer attacked those last fixes with the real command, and found nothing. In 103 random histories, three folders paid three lengths of one file and other payments, were copied over each other,
+A third reviewing model attacked those last fixes with the real command, and found nothing. In 103 random histories, three folders paid three lengths of one file and other payments, were copied over each other,
 and met gateways that refused every transfer or every stream. No row was paid twice, and every payout that succeeded had paid all its rows. Those gateways never passed on later what they had refused.
 Two processes on one folder paid 13,000 rows once, and so did a killed folder, a restored one and an old copy in turn. A folder of `8fbde3f` with 401 payments pending paid each once.
 In TypeScript, 12 random histories of three stores, with hidden locks and pruned receipts, paid no order twice.

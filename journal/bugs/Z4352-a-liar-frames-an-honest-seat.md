@@ -1,6 +1,6 @@
 # Z4352: A liar can have an honest seat named as a withholder
 
-> 2027-01-10, `bea2f6a2`. **Fixed.**
+> 2027-01-10, `bea2f6a2`. **Fixed.** A liar can still avoid being named, which is open as part of [L2](L2-spoiled-turns.md).
 
 ## How it shows
 

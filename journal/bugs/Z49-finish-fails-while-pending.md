@@ -3,7 +3,7 @@
 > 2027-01-02, `247a73a`. **Fixed.**
 
 ## How it showed
-An independent reviewer compared the guides' exit codes and error codes with the code. With a payment pending and no gateway in reach, `finish` said `unanswered`, which exits with 1. The guide promises 75.
+An independent model compared the guides' exit codes and error codes with the code. With a payment pending and no gateway in reach, `finish` said `unanswered`, which exits with 1. The guide promises 75.
 
 ## The cause
 It begins with a read, and passed on that read's error.
@@ -22,4 +22,4 @@ Nothing.
 `a_finish_that_reaches_nobody_says_whether_anything_is_pending`, in `client/tests/sdk/copies.rs`, failed before the fix.
 
 ## The independent attack
-A second reviewer read the fix and ran its test, and found nothing.
+A second reviewing model read the fix and ran its test, and found nothing.

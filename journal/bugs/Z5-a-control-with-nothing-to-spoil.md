@@ -24,7 +24,7 @@ Nothing.
 
 ## The independent attack
 
-An independent reviewer took a real record of a short run, removed its 37 reads of hidden receipts so that the control had to make one up, and then spoilt the record or the check.
+An independent model took a real record of a short run, removed its 37 reads of hidden receipts so that the control had to make one up, and then spoilt the record or the check.
 
 | What was done | What the judge said |
 |---|---|

@@ -55,7 +55,7 @@ Before the tail, the outside check's `merchant-old-machine` failed, and paid not
 With that mended, [the act passed](../runs/checking-every-promise-again.md#on-fcfaaf3-and-c8acadb). It keeps the machine's memory, so it does not reach what is left.
 The network's knowledge of used slots is tested by `a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasury`.
 
-An independent reviewer read the argument for what is left, and found it sound under today's protocol. It does not rule out a new message by which validators would keep each log's mark. That would show the loss when memory goes back too, though not what was lost. Nobody has built it.
+An independent model read the argument for what is left, and found it sound under today's protocol. It does not rule out a new message by which validators would keep each log's mark. That would show the loss when memory goes back too, though not what was lost. Nobody has built it.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) found this open for a log in files, since it is our choice that validators keep no mark of the log.
 

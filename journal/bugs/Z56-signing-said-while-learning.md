@@ -18,4 +18,4 @@ Nothing.
 `a_treasury_that_is_learning_is_never_said_to_be_signing`, in `crates/merchant/tests/service/machines.rs`, failed with the old order on both databases.
 
 ## The independent attack
-An independent reviewer read the fix, found nothing, and ran its test on both databases.
+An independent model read the fix, found nothing, and ran its test on both databases.

@@ -20,4 +20,4 @@ One more indexed query for each run and each cancellation.
 `a_payout_that_a_forgotten_run_paid_in_another_slot_is_not_paid_again`, in `crates/merchant/tests/service/two_logs.rs`, failed with the fix taken out.
 
 ## The independent attack
-An independent reviewer read the fix, found nothing, and ran its test on both databases.
+An independent model read the fix, found nothing, and ran its test on both databases.

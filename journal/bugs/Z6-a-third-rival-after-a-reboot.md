@@ -76,4 +76,4 @@ Expected to fail: `a_disk_from_before_an_earlier_loss_gives_no_stale_read`.
 
 ## The independent attack
 
-An independent reviewer showed what is left, in the simulator, and found no route with one loss alone.
+An independent model showed what is left, in the simulator, and found no route with one loss alone.

@@ -26,8 +26,8 @@ A real validator of `8379158` did not notice such a store. With the fix it did, 
 
 ## The independent attack
 
-An independent reviewer tore a copy the other way, with a `base` that is newer than its log. It had lost a lock, but recovered that and every payment, declared or not: `a_copy_whose_base_is_newer_than_its_log_recovers_its_locks`.
+An independent model tore a copy the other way, with a `base` that is newer than its log. It had lost a lock, but recovered that and every payment, declared or not: `a_copy_whose_base_is_newer_than_its_log_recovers_its_locks`.
 Such a copy can also lose a parked entry that its cursors have passed. By reading, it gets that or its lock back, since an honest voter lists an entry only after all that it needs.
 Also by reading, a log that does not reach its `base`, or has a gap between segments, counts as damage, and a missing blob is fetched again.
 
-A second reviewer paired a `base` and a log from random moments, 300 times in the simulator, across installs, reboots and pruning. Of those copies 194 counted as damaged. The other 106 loaded, declared or not, and each had every payment when it joined.
+A second reviewing model paired a `base` and a log from random moments, 300 times in the simulator, across installs, reboots and pruning. Of those copies 194 counted as damaged. The other 106 loaded, declared or not, and each had every payment when it joined.

@@ -5,7 +5,7 @@
 ## How it showed
 
 [The list of promises](../../check/promises.md) marks it as W4 and W13. P5 and D41 have no condition, but the design gives its bound only for a load below capacity, and the page on security
-called an attacker with many addresses a limit. An independent reviewer found that neither was among the known issues.
+called an attacker with many addresses a limit. An independent model found that neither was among the known issues.
 
 ## The cause
 
@@ -30,7 +30,7 @@ In `crates/gateway-rules/tests/gateway/draining.rs`, `a_flood_from_an_address_fo
 
 ## The independent attack
 
-An independent reviewer read the argument and its test, and it holds: it only counts, and needs nothing of the queue's order. To serve the newest first would pass that test, and starve another sender just like it.
+An independent model read the argument and its test, and it holds: it only counts, and needs nothing of the queue's order. To serve the newest first would pass that test, and starve another sender just like it.
 To prefer older or richer accounts would do the same, since the flood's may be as old and as rich. As it says, it covers neither a flood below capacity nor one of connections.
 
 **What is left.** Transfers are free, so very many addresses can together offer more than the network carries. A gateway [serves idle accounts first](../../docs/gateway.md#crowds). But new or busy ones can wait without bound, and so can any behind [enough accounts that are as idle](../../docs/security.md#crowding-out-other-callers). For that, no fix is possible.

@@ -11,7 +11,7 @@ The rest of this page is from before lineups.
 
 ## How it showed
 
-[The list of promises](../../check/promises.md) marks it as W4: the design needs batches to arrive within W, and P5 has no such condition. An independent reviewer found that it was not among the known issues, and wrote the test.
+[The list of promises](../../check/promises.md) marks it as W4: the design needs batches to arrive within W, and P5 has no such condition. An independent model found that it was not among the known issues, and wrote the test.
 
 ## The cause
 
@@ -45,7 +45,7 @@ The change of timing took a rare path from the seeds with hoarders, so [that tes
 
 ## The independent attack
 
-One reviewer found the attempt safe, and measured the 27 s. Another found the two seeds, and no failure in seeds 9000 to 13000 with the put-off set to nothing.
+One reviewing model found the attempt safe, and measured the 27 s. Another found the two seeds, and no failure in seeds 9000 to 13000 with the put-off set to nothing.
 
 The first also saw [Z66](Z66-clocks-at-the-edge.md). And `auditing::one_liar_cannot_make_an_audit_fail` was once still running after about 100 s under load, when a timeout cut it. [A fault in its set-up](../replaced-tests.md#a-liar-whose-cut-came-too-soon) was later found to do that.
 

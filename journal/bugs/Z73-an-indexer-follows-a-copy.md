@@ -27,7 +27,7 @@ After a validator's restart, an indexer is told again of what that one logged wh
 
 ## The independent attack
 
-An independent reviewer ran that test with a crash of the indexer between the copy and the whole disk, with and without pruning. It still ended with every payment.
+An independent model ran that test with a crash of the indexer between the copy and the whole disk, with and without pruning. It still ended with every payment.
 By reading, [Z173](Z173-a-copys-feed-between-doubters.md) has no twin here, since an indexer never counts an unsigned page.
 
 Another ran real processes of `bbf38ff`, with an indexer that could reach only one validator. That booted on an old copy of its disk, and stayed in doubt for some seconds, since two peers were paused. Then the whole disk was put back.

@@ -29,7 +29,7 @@ In the first case above, two of four have lost their disks, so both now wait, as
 
 ## The independent attack
 
-An independent reviewer spent twice again, since unsigned pages came to count once the same incarnation signed one. That is [Z9](Z9-back-from-the-wrong-disk.md), and is mended, as is its twin [Z173](Z173-a-copys-feed-between-doubters.md).
+An independent model spent twice again, since unsigned pages came to count once the same incarnation signed one. That is [Z9](Z9-back-from-the-wrong-disk.md), and is mended, as is its twin [Z173](Z173-a-copys-feed-between-doubters.md).
 
 Rolling reboots and kills held up no payment and no read, among four and seven validators, with up to `f` dark: `rolling_restarts_and_reboots_hold_up_no_read`. With `f` dark the disks were trusted, as K10 requires.
 

@@ -30,4 +30,4 @@ With 800 of those taken out of its record, the old judge broke the same five che
 
 ## The independent attack
 
-A reviewer read the change, took the inference out, and saw its test fail. [The verdict](../replaced-tests.md#the-outside-check-learns-which-rival-run-settled) is that it is as strict.
+A reviewing model read the change, took the inference out, and saw its test fail. [The verdict](../replaced-tests.md#the-outside-check-learns-which-rival-run-settled) is that it is as strict.

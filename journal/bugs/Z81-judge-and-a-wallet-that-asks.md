@@ -13,7 +13,7 @@ D48 promises just that, but the check counted it against `D49/exit-code`, twice.
 
 ## The fix
 
-The three messages have the old sentence again, and the check is unchanged. An independent reviewer played the act again on `41281c3`, and **D49 held**.
+The three messages have the old sentence again, and the check is unchanged. An independent model played the act again on `41281c3`, and **D49 held**.
 [That run](../runs/checks-while-mending.md#two-more-of-41281c3) still broke `D48/after-restore`, since the wallet goes on asking while the indexers have the holes of [K3](K3-every-indexer-is-down.md).
 
 ## What it cost

@@ -32,4 +32,4 @@ Eleven mixes of gateways were run, with a timeout of 6 s. None gave a wrong fate
 
 TypeScript was run against a gateway that hangs, and one that denies. It says `receipt_expired`, whose words are true of a late receipt too, and a repeat beside a slow honest gateway got the receipt and paid nothing more.
 
-A second reviewer found that `lantern finish` did not report what it learnt by asking again ([Z120](Z120-finish-hides-a-beaten-payment.md)), and that TypeScript did not use a receipt that came late in an indexer's page ([Z121](Z121-a-payment-is-listed-twice.md)).
+A second reviewing model found that `lantern finish` did not report what it learnt by asking again ([Z120](Z120-finish-hides-a-beaten-payment.md)), and that TypeScript did not use a receipt that came late in an indexer's page ([Z121](Z121-a-payment-is-listed-twice.md)).

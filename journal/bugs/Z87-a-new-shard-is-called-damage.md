@@ -18,5 +18,5 @@ Nothing.
 `a_shard_that_is_added_is_not_taken_for_damage`, in `indexer/tests/indexer/clickhouse.rs`, failed before.
 
 ## The independent attack
-An independent reviewer added a hot and a cold shard at once, with the URLs in another order, to two that had finished mutations. On 18.16 that was also done beside a mutation that could never finish.
+An independent model added a hot and a cold shard at once, with the URLs in another order, to two that had finished mutations. On 18.16 that was also done beside a mutation that could never finish.
 No damage was reported, on 18.16 or 26. A mutation that was killed just before shards were added was still noticed.

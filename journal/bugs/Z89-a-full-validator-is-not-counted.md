@@ -18,5 +18,5 @@ Nothing.
 `a_validator_that_is_full_counts_towards_its_quorum_and_one_that_doubts_does_not`, in `indexer/tests/indexer/candour.rs`, failed before. Its validators are scripted.
 
 ## The independent attack
-An independent reviewer ran real processes of `bbf38ff`, with 40,000 accounts and budgets too small for their state. Beside one dead validator, and one or two full ones, the indexer was ready and its statement was exact. So was a new indexer's, after a few seconds.
+An independent model ran real processes of `bbf38ff`, with 40,000 accounts and budgets too small for their state. Beside one dead validator, and one or two full ones, the indexer was ready and its statement was exact. So was a new indexer's, after a few seconds.
 With only two validators in reach, it gave status 503, and no statement without the latest payments. With a third it gave the whole one. Nothing was found.

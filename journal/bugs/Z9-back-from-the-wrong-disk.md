@@ -33,9 +33,9 @@ After a peer's restart, each follower polls it once more, and is told again of w
 
 ## The independent attack
 
-An independent reviewer found the same fault in indexers. That is [Z73](Z73-an-indexer-follows-a-copy.md), and is mended.
+An independent model found the same fault in indexers. That is [Z73](Z73-an-indexer-follows-a-copy.md), and is mended.
 
-A second reviewer spent twice again, in the simulator, between two validators in doubt. That is [Z173](Z173-a-copys-feed-between-doubters.md), and is mended.
+A second reviewing model spent twice again, in the simulator, between two validators in doubt. That is [Z173](Z173-a-copys-feed-between-doubters.md), and is mended.
 Its 1,600 random swaps of disks gave no second receipt and no stale read where the other voter was wiped or cut off.
 
 The rest was by reading. A follower logs only its sure cursor, also when it installs a checkpoint. A page counts only for the poll that it answers, and a glance moves no cursor.

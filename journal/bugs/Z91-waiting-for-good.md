@@ -18,6 +18,6 @@ Nothing.
 `a_wait_that_a_repair_cut_short_is_no_longer_reported`, in `indexer/tests/indexer/clickhouse.rs`, failed before.
 
 ## The independent attack
-An independent reviewer ran a real indexer of `bbf38ff` on one ClickHouse server, under searches. The server was killed and came back whole, without its keys, and without its proofs. It was also killed once damage had been found, and paused after losing its transfers.
+An independent model ran a real indexer of `bbf38ff` on one ClickHouse server, under searches. The server was killed and came back whole, without its keys, and without its proofs. It was also killed once damage had been found, and paused after losing its transfers.
 Each time the indexer was ready again within 5 s of the server's start or resumption, with an exact statement and no `waiting`. While the server was dead, `/ready` always gave 503. During the pause of 8 s it gave 200, which is within the 15 s that an indexer may be behind.
 By reading, whoever sets the word also takes it back, and no client's request can hold such a wait open. Nothing was found.

@@ -39,6 +39,27 @@ The lab's page lost 2,200 words of options and scenarios, which `--help` and eac
 - It limited every body but a receipt to 4,096 bytes, though lists may be longer. It named `Glance` and did not define it.
 - The merchant's guide still spoke of validators that "accept a loss", which is gone.
 
+## A second reading
+
+A model that wrote none of it compared nine pages with their longer texts, and put back about 1,000 words. Most of what mattered was in `exchanges.md`, and none of it was a constant. The cut had kept each step, and dropped what happens if it is done late or cannot be done:
+
+- An unpaid payout is sent on resuming, and a request that is repeated after its line is closed can be paid twice.
+- Resuming costs a reserve, and stays halted without one. A restore brings back a halt, and undoes a write-off.
+- The service's own upkeep raises `payout.confirmed`, and closed lanes make its balance differ from `lantern balance`.
+
+It then followed the guides with the binaries of `831411b7`, by hand and with no systemd or nginx: a real network of four, two of them anchored in a PostgreSQL behind TLS, with a gateway, an indexer and a shop.
+It restored a store from a backup, lost a disk, lost a witness beside a dark validator, restored the shop's books with and without its send log, and wrote off two payouts behind a stand-in gateway that had no receipts. It found no bug in the product.
+A Python client of 73 lines, written from `protocol.md` alone, paid and verified its receipt at the first try. That met only committee 0, and a batch of one.
+
+| What was missing or wrong | How it showed |
+|---|---|
+| A lost disk takes 20 s with an anchor, and not 10 | It first waits to claim the row |
+| Cancelling during a halt answers 503 until the resume | The steps said to cancel before resuming, and to ask again until `cancelled` |
+| Raising `per_day` takes a restart, and releases nothing | A payout stayed `awaiting_approval` after both |
+| The recipe for production sets no webhook, and the setting was not listed | `init` wrote no `[webhook]` |
+| `GRANT EXECUTE` counts only in the anchor's own database | The validator warned |
+| `lantern audit` needs the validators' addresses | It failed in a folder from `lantern join` |
+
 ## What stands in the way
 
 `docs/` is under the aim only with the move. With the moved pages counted, the text is about 71,000 words.

@@ -189,7 +189,7 @@ Step 9 deletes about 2,500 lines of product, and 2,000 of models and tests:
 4. Replace `f` dark keys under load, and stop `f` others. Old receipts verify, and an offline till takes new short ones while it knows a quorum. A retired key and `f` liars fool no stale reader.
 5. `upgrade.toml` passes as it is. Then open version 2 during a recovery, and during a reboot of all. A vote that `806db036` fenced off stays useless.
 6. The traps of Z200, Z281, U6, A6 and Z1672 lose `should_panic`.
-7. These passing tests must change. Record each in `journal/replaced-tests.md`, and have someone else judge it.
+7. These passing tests must change. Record each in `journal/replaced-tests.md`, and have another model judge it.
 
 | Test | Why, and what replaces it |
 |---|---|

@@ -86,7 +86,7 @@ All 47 planted bugs were caught, and 100,000 seeds were clean, on `2efc42b` and 
 
 ## A newcomer's reading
 
-An engineer new to the project worked through the three arguments from `ARCHITECTURE.md` and the code alone, by reading and
+A model that was new to the project worked through the three arguments from `ARCHITECTURE.md` and the code alone, by reading and
 not by testing. It found no hole. It stumbled here, and changed only comments, `ARCHITECTURE.md` and the glossary.
 
 | Stumble | What was done |

@@ -4,7 +4,7 @@
 
 **The problem.** Our runs with "33 lying" were easier than those with 33 dark, since most of those liars voted well. They were written to
 break safety. None flooded its peers, faked a queue, or voted promptly and then fell silent. And no attacker in the lab had any money to speak of.
-So someone who had not written the gateway wrote `--faulty K:worst`, and `--abuse hoard`, `funded` and `direct`.
+So a model that had not written the gateway wrote `--faulty K:worst`, and `--abuse hoard`, `funded` and `direct`.
 
 All figures are single runs on 12 cores of a busy machine, which the attackers and the load shared with the network. "The old rules" are the
 nodes of `0a79fc8`, with no reserve. The rows that use only some tricks came from switches that we did not keep.

@@ -2,7 +2,7 @@
 
 > 2027-01-02, `d2c9c80`. **Holds.**
 
-Someone who wrote none of the budgets, the validator's server or the HTTP server read them as an attacker, and then attacked real processes.
+A model that wrote none of the budgets, the validator's server or the HTTP server read them as an attacker, and then attacked real processes.
 The network had four validators and one listed gateway with four threads, on loopback, on a busy machine. One honest wallet paid again and again, and took
 3 to 6 ms in calm. Builds were unoptimised unless a line says otherwise. Each figure is from one run of about 5 s.
 

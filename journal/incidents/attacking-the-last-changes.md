@@ -3,7 +3,7 @@
 > 2027-01-02, `a3f10fb`. **Holds.**
 
 Two rounds of attack came just before the release. The first found six holes, and whoever found them mended them. That account is written from their commits and tests, since
-no notes were kept. The second was by a reviewer who had written none of it, and was aimed at those mends and the other late changes. It found five more. Neither round spent
+no notes were kept. The second was by a reviewing model that had written none of it, and was aimed at those mends and the other late changes. It found five more. Neither round spent
 twice, lost a confirmed payment or made a read stale.
 
 ## The first round
@@ -71,7 +71,7 @@ The lab's wallets never send twice. A real one would, and a transfer that was ou
 
 ## A third round
 
-Five changes to flow control came after the second round, and [the last check](../runs/the-last-check.md) passed with them. Only then did a reviewer who had written none of them attack them, at `94ff365`. That was the wrong order.
+Five changes to flow control came after the second round, and [the last check](../runs/the-last-check.md) passed with them. Only then did a reviewing model that had written none of them attack them, at `94ff365`. That was the wrong order.
 It found four faults. None gives a wrong answer.
 
 | Since | What it found | Shown by | Mended? |
@@ -88,5 +88,5 @@ For the second and third, we thought of ending a fetch on any reply that bears i
 We had held back two fixes, so that the release would be the code that was checked at full size. But a hole that lets an outsider kill a gateway could not ship. So the code changed after all, and those two went back in:
 polling with a full disk (`8cc6a40`), and one number for each address (`6562336`). No check at full size could follow.
 
-We ran the reviewer's attack on the mend, with the cap lowered to 16 MiB so as to reach it soon. The votes in kept receipts then stayed at 11.5 to 11.7 MB, where they had reached 77 in the same minute.
+We ran the reviewing model's attack on the mend, with the cap lowered to 16 MiB so as to reach it soon. The votes in kept receipts then stayed at 11.5 to 11.7 MB, where they had reached 77 in the same minute.
 All that the gateway's rules held came to 214 MB after one minute, 236 after two, and 236 after five. We have not run this attack on real processes for that long.

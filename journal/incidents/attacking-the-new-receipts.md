@@ -2,7 +2,7 @@
 
 > 2027-01-02, `5282f4b`. **Holds.**
 
-A reviewer who wrote none of it attacked [whole-run receipts, depth and recovery](../decisions/paying-for-locks.md), finishing and the payment feed: first by reading, then in the
+A reviewing model that wrote none of it attacked [whole-run receipts, depth and recovery](../decisions/paying-for-locks.md), finishing and the payment feed: first by reading, then in the
 simulator and against real processes. The feed and finishing were attacked only by reading, and by the runs under load. No attack spent twice, lost a confirmed payment or made a read stale. Six things broke, and were mended. One is left.
 
 ## What broke

@@ -2,7 +2,7 @@
 
 > 2027-01-02, `c44b8ce`. **Holds.**
 
-A review of [the flow control](../decisions/one-queue.md) by someone who wrote none of it. The tests are in `backlog.rs` and `runs.rs` of `crates/gateway-rules/tests/gateway`, and each
+A review of [the flow control](../decisions/one-queue.md) by a model that wrote none of it. The tests are in `backlog.rs` and `runs.rs` of `crates/gateway-rules/tests/gateway`, and each
 named in the table failed before its fix. Nothing found could lose money, and no input was found that panics a gateway.
 
 ## Seed 3540: a validator that could not join was never offered a relay

@@ -2,7 +2,7 @@
 
 > 2027-01-08, `7813505f`. **Partly holds.**
 
-A review of compact batches (`186f365c`), split verification and vouching by plan (`51eb45a6`), pushed feeds (`7882e699`) and coded datagrams (`9be55c77`), by someone who wrote none of them.
+A review of compact batches (`186f365c`), split verification and vouching by plan (`51eb45a6`), pushed feeds (`7882e699`) and coded datagrams (`9be55c77`), by a model that wrote none of them.
 It found no way to a vote on an unchecked signature, a false certificate or a panic. Each finding has a test of one component. No network, simulator, model or fuzzer was run.
 
 | Bug | What happened | Status |

@@ -2,7 +2,7 @@
 
 > 2027-01-02, `44097ea`. **Holds.**
 
-A reviewer who had written none of it followed the exchange's guide on a fresh test network, and then attacked the merchant service, offline signing, the indexer, signed links and
+A reviewing model that had written none of it followed the exchange's guide on a fresh test network, and then attacked the merchant service, offline signing, the indexer, signed links and
 the wallets' restore. The guide's examples all worked as written. Every hole was in what happens after a restore or a failover, and only the last needed an attacker.
 
 ## What broke

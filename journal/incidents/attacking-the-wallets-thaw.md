@@ -2,7 +2,7 @@
 
 > 2027-01-08, `0015eb48`. **Six holes were mended at once, and one later** ([Z360](../bugs/Z360-an-id-paid-in-two-lanes.md)).
 
-A reviewer who had not written them read the rules, both SDKs and the commands, and tested against the fake gateways. No real processes were run.
+A reviewing model that had not written them read the rules, both SDKs and the commands, and tested against the fake gateways. No real processes were run.
 
 ## What broke
 

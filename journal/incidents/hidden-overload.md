@@ -19,7 +19,7 @@ only for a reason, and whoever gave it that reason is the sender, or paid the se
 | A second window, for clients whose own runs are held up | Chosen |
 
 ## Three times built
-The first version (`ecba75a`) passed both tests. A reviewer then proved that honest clients could still be throttled.
+The first version (`ecba75a`) passed both tests. A reviewing model then proved that honest clients could still be throttled.
 
 | Case | Before | `ecba75a` | `aef01fc` |
 |---|---|---|---|
@@ -34,7 +34,7 @@ The first version (`ecba75a`) passed both tests. A reviewer then proved that hon
 - A run was held up at any age, by a queue of 187 ms. It now takes 500 ms, and a queue of 375.
 - Runs that had been retried were not counted at all.
 
-We then wrote that each was counted once, and that the price was an eighth of a client's traffic. A second reviewer showed that neither was true.
+We then wrote that each was counted once, and that the price was an eighth of a client's traffic. A second reviewing model showed that neither was true.
 
 | Confirmed, of 48,000 honest transfers | `aef01fc` | Now |
 |---|---|---|
@@ -62,5 +62,5 @@ We kept it, narrowly, since without it two fault tests fail. A liar that refuses
 - That needs no cheating sender. With an honest validator behind on 15% of the runs, and one slow liar, `aef01fc` confirmed 25,487 of 40,000, against 38,726 before. A gateway cannot tell that from overload.
 - Liars still hide an overload if they refuse under an eighth of the runs, or if the load comes from many small clients. With 200 clients, p99 stayed at 5.3 s.
 - When the overload is found, a client gets little until the queue has drained. After a stall that took 7 s, at under half of the validator's capacity.
-- The reviewer found an older fault. A validator goes dark while over a quarter of each batch needs it, and those batches wait 5 s, so the window shrinks. A client
+- The reviewing model found an older fault. A validator goes dark while over a quarter of each batch needs it, and those batches wait 5 s, so the window shrinks. A client
   whose runs are refused by at most `f` then fills it. Others fell from 4,000 a second to 51 at the worst, and were at 2,455 after seven seconds.

@@ -2,7 +2,7 @@
 
 > 2027-01-08, `635bbfac`. **Holds.**
 
-A reviewer who had not written them read these changes, and wrote tests for what looked wrong. The suite's committee has learnt to answer for lanes, but it certifies any opening and shows no lock. So failed and rival openings, and a thaw with two instances, were only read.
+A reviewing model that had not written them read these changes, and wrote tests for what looked wrong. The suite's committee has learnt to answer for lanes, but it certifies any opening and shows no lock. So failed and rival openings, and a thaw with two instances, were only read.
 
 ## What broke
 

@@ -15,7 +15,7 @@ no read of a busy account could end, nor any that shared its round. We saw that 
 | The round goes on for 30 s without its callers, and a retry with the same nonce gets its proof | Chosen. The proof is signed over that nonce, so it is as fresh as the first try |
 
 ## What we got wrong
-We built it (`f1d4ca6`), and it passed its test. A reviewer then showed that it did little for a real client.
+We built it (`f1d4ca6`), and it passed its test. A reviewing model then showed that it did little for a real client.
 
 | Fault | Shown by | Now |
 |---|---|---|
@@ -45,7 +45,7 @@ The same review found an older fault, and **it gave a wrong answer**. A list of 
 someone else, and meanwhile the contested slot settles. The sender's later locks are no longer frozen, so they are not listed, and nothing had waited for them. An honest voter signed an
 empty page, beside a certificate in a pocket. No balance was wrong. A list now starts again when one of its senders thaws, so a sender who keeps thawing can delay it.
 
-A second reviewer attacked that fix, found no wrong answer, and played the delay out. With one of 250 equivocators thawing every 100 ms, no list came in 25 s. It also tried a list that does not start again,
+A second reviewing model attacked that fix, found no wrong answer, and played the delay out. With one of 250 equivocators thawing every 100 ms, no list came in 25 s. It also tried a list that does not start again,
 but keeps a thawed sender's locks for its page. That ended, and passed the traps. But it can list a transfer that has settled meanwhile, and it had no review of its own, so we have not taken it.
 
 We were looking because one run had reported a withheld transfer as neither counted nor listed. This cannot be why, since those use only a sender's first slot. It came 30 s after a split, so the

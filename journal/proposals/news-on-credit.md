@@ -100,7 +100,7 @@ The nine commits from `0f51283` to `da43baf` are built on `a802d73`. They too ar
 `git show da43baf:journal/bugs/L2-spoiled-turns.md`.
 
 Credit is no longer suspended, each address has an account of its own, older validators are not asked, and only a validator that is out of room calls for quiet.
-An independent reviewer found two ways in which quiet stopped payments that could have gone on. Both are mended. The reviewer judged the system better with it than without, since an endless halt becomes a pause.
+An independent model found two ways in which quiet stopped payments that could have gone on. Both are mended. The reviewing model judged the system better with it than without, since an endless halt becomes a pause.
 
 | Condition | Met? |
 |---|---|

@@ -2,7 +2,7 @@
 
 > 2027-01-02, `41281c3`. **A record.**
 
-An independent reviewer made these runs, with release builds. They had four cores of a machine whose load was between 120 and 310, and up to five ran on those at once. So the times are pessimistic.
+An independent model made these runs, with release builds. They had four cores of a machine whose load was between 120 and 310, and up to five ran on those at once. So the times are pessimistic.
 
 ## The false gap
 
@@ -54,7 +54,7 @@ That was [Z32](../bugs/Z32-a-busy-gateway-lost-its-links.md). The tenth attack a
 
 ## After the fix for Z32
 
-Another reviewer ran the ten attacks again, with the tests' build, and the liars flooding only the gateway. In the *starved* runs, 28 busy loops shared the four cores too, which left the gateway about one core.
+Another reviewing model ran the ten attacks again, with the tests' build, and the liars flooding only the gateway. In the *starved* runs, 28 busy loops shared the four cores too, which left the gateway about one core.
 
 | Run | Seconds | Links reset | Slowest payment, s: token, other | Slowest look, s | Peak MiB |
 |---|---|---|---|---|---|
@@ -70,7 +70,7 @@ The earlier payment of 5.4 s probably waited for the same threads. We did not tr
 
 ## Once more, on `8379158`
 
-A third reviewer wrote the ten attacks anew, and ran them against release binaries. There were 13 validators, of which 4 flooded the gateway with the longest votes and pages, and did nothing else. The gateway was not listed.
+A third reviewing model wrote the ten attacks anew, and ran them against release binaries. There were 13 validators, of which 4 flooded the gateway with the longest votes and pages, and did nothing else. The gateway was not listed.
 All ran at low priority, on a machine of 32 cores whose load was between 160 and 650.
 
 | Seconds | Most MiB in each 30 s | Token's payments: all, over 5 s, slowest | The other address's slowest, s |
@@ -83,7 +83,7 @@ No link to an honest validator was reset. The preflights were weak: their sender
 
 ## And on `bbf38ff`
 
-A fourth reviewer made one run of 210 s, against release binaries, with 13 validators of which 4 flooded the gateway as before. Four attacks were outside testing's own code, repeated without a pause, and the other six were written anew.
+A fourth reviewing model made one run of 210 s, against release binaries, with 13 validators of which 4 flooded the gateway as before. Four attacks were outside testing's own code, repeated without a pause, and the other six were written anew.
 The machine was shared: all ran at low priority on 20 of its 32 cores, and its load was between 79 and 92. Each payment came on a new connection.
 
 | Most MiB in each 30 s or so | Token's payments: all, median, slowest | The other address's |

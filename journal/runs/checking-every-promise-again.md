@@ -2,7 +2,7 @@
 
 > 2027-01-02, `41281c3`. **A record.**
 
-An independent reviewer, who wrote none of the product, ran [the outside check](../../check/README.md) again while others mended what was still open. These are all of those runs, and none was repeated for a pass.
+An independent model, who wrote none of the product, ran [the outside check](../../check/README.md) again while others mended what was still open. These are all of those runs, and none was repeated for a pass.
 Two to four went at a time on five cores, of a machine of 32 whose load average passed 220. The seed is 1 unless a row says otherwise. Each excused only `P8/undecided` and `P3/signed-twice-after-loss`
 ([J21](../bugs/J21-split-vote-read.md) and [J22](../bugs/J22-second-signature.md)), whose counts are under "Excused". No check was found unable to fail.
 
@@ -71,7 +71,7 @@ These are the builds that the tests use, and not release builds. [The last runs]
 
 ## On `f223461`
 
-This is a release build, which lacks the later change to cursors in `73fd697`. Another independent reviewer ran three at a time, each on four cores, with the same two excuses. The machine was shared, and its load average passed 700.
+This is a release build, which lacks the later change to cursors in `73fd697`. Another independent model ran three at a time, each on four cores, with the same two excuses. The machine was shared, and its load average passed 700.
 These are all of those runs, and none was repeated.
 
 | Flags | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
@@ -105,7 +105,7 @@ The first four are of `ec16a6a`. "Load" is the machine's load average over a min
 | `-seed 43 -faulty dark -acts reboot-all` | 31 | 29 | 1,292 | None | 6 and 0 | Passed |  |
 | `-seed 44 -faulty worst` | 15 | 210 | 129,678 | None | 219 and 0 | Passed |  |
 
-Another independent reviewer ran the rest, one at a time, on eleven cores that others used too. Here the load is as each began and ended. It passed 480 within each of the first three.
+Another independent model ran the rest, one at a time, on eleven cores that others used too. Here the load is as each began and ended. It passed 480 within each of the first three.
 
 | Flags | Load | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
 |---|---|---|---|---|---|---|---|
@@ -147,7 +147,7 @@ W23 was in no list of known issues: [L6](../bugs/L6-run-logged-by-its-square.md#
 
 ## On `fcfaaf3` and `c8acadb`
 
-A third independent reviewer ran these release builds, two at a time, each on five cores that were set aside for it. Others used the rest of the machine, whose load average was 27 to 102 when we looked.
+A third independent model ran these release builds, two at a time, each on five cores that were set aside for it. Others used the rest of the machine, whose load average was 27 to 102 when we looked.
 The excuses are the same two. No run had a stall, and no check was found unable to fail. These are all of the runs, and none was repeated for a pass. Fixes that came after `c8acadb` are in none of them.
 **No run found money spent twice, or a payment reversed.** The first three are the seeds that failed above, played once more because of [Z85](../bugs/Z85-slow-wallets-on-a-starved-machine.md)'s fix.
 
@@ -190,7 +190,7 @@ There was no time for `bursts`, `preflights`, `wipe-beside-faulty`, `reboot-besi
 
 ## On `bbf38ff`
 
-An independent reviewer ran this build, made after the last fix, four times side by side, on six cores each. Others used the machine too, whose load average fell from 205 to 16. The excuses are the same two.
+An independent model ran this build, made after the last fix, four times side by side, on six cores each. Others used the machine too, whose load average fell from 205 to 16. The excuses are the same two.
 No run had a stall, and no check was found unable to fail. These are all of the runs, and none was repeated. The acts that failed above for open bugs were not asked for again by name.
 
 | Flags | Seconds | Certified | Excused | Broken, and how often |
@@ -202,7 +202,7 @@ No run had a stall, and no check was found unable to fail. These are all of the 
 
 ## Every act on `bbf38ff`, and some on `ae7719e` and `f121c60`
 
-Another independent reviewer ran these release builds, two at a time, each on six cores that were set aside for it. The rest of the machine had a load average of 35 to 165. The excuses are the same two.
+Another independent model ran these release builds, two at a time, each on six cores that were set aside for it. The rest of the machine had a load average of 35 to 165. The excuses are the same two.
 Seeds 99 and 103 each had one stall of the disk, of 0.8 s, and no check was found unable to fail. These are all of the runs. Only `download-interrupted` was played again with the same seed and build, as is told below.
 **No run found money spent twice, a payment reversed, or a broken promise that the known issues do not list.** These are of `bbf38ff`:
 
@@ -251,7 +251,7 @@ Seeds 99 and 103 each had one stall of the disk, of 0.8 s, and no check was foun
 - **Seed 107 lost receipts,** as [K3](../bugs/K3-every-indexer-is-down.md) says. Each indexer lacked 20,267, gave just that number as `missing`, and said `incomplete`. The restored wallet said `unsure`.
 - **`hoard` passed on all three seeds, but [K9](../bugs/K9-frozen-accounts-fill-disks.md) is not mended.** The act shows each batch once, and a validator that is short of room gives it no vote. So only 300 to 500 of its 3,000 accounts froze.
 
-A run that stops has no last reads, so most checks are not made on it. To make them, the reviewer wrote copies of those three acts, which are not kept. Each lets the halt last 40 s, does not count that against any time limit,
+A run that stops has no last reads, so most checks are not made on it. To make them, the reviewing model wrote copies of those three acts, which are not kept. Each lets the halt last 40 s, does not count that against any time limit,
 and then does what the known issues advise. **Each remedy worked, and every check at rest then held.**
 
 | Flags | Seconds | Certified | Excused | Broken, and how often |
@@ -297,7 +297,7 @@ These are of later code. Fixes that came after `f121c60` are in none of them, an
 
 ## On `dce7b7c`
 
-This is a release build, made after the last fix. Another independent reviewer played every act on it, two runs at a time, each on five cores that were set aside for it. The excuses are the same two.
+This is a release build, made after the last fix. Another independent model played every act on it, two runs at a time, each on five cores that were set aside for it. The excuses are the same two.
 No run had a stall, and no check was found unable to fail. These are all 55 runs, but for [34 later ones](#a-receipt-that-expires-within-five-seconds), and none was repeated. 51 passed. **No run found money spent twice, or a payment reversed.**
 
 | Flags | Seconds | Certified | Excused | Broken, and how often |
@@ -378,12 +378,12 @@ We then sought transfers in those segments by their references.
 - **Each `receipt_expired` came after the pruning.** There were 174 for slots with one signed transfer. Before each, every honest validator had deleted the segment in which it first logged that transfer.
   Some transfers were in later segments too. We took those copies for resends of a settled slot, and did not decode them.
 
-None of the 174 was a resend within 5 s. So another independent reviewer made 34 more watched runs of `-faulty fickle -acts fill,fill` on `dce7b7c`, three at a time on ten cores, with the same two excuses. None was repeated, and 28 passed.
+None of the 174 was a resend within 5 s. So another independent model made 34 more watched runs of `-faulty fickle -acts fill,fill` on `dce7b7c`, three at a time on ten cores, with the same two excuses. None was repeated, and 28 passed.
 Seeds 300 to 322 used the check as it is, and **none of those 23 brought the failure back.** Seeds 350 to 360 used a copy, which is not kept. It differed only in resending payments that were confirmed 2.5 to 4.8 s before, and not those of any age. These six failed:
 
 | Seed | Check | Broken, and how often | Why |
 |---|---|---|---|
-| 300 | As it is | `D6/exit` 1 | The reviewer's mistake. A paused gateway died of `SIGHUP` at the moment when we ended the shell that had started the run |
+| 300 | As it is | `D6/exit` 1 | The reviewing model's mistake. A paused gateway died of `SIGHUP` at the moment when we ended the shell that had started the run |
 | 308 | As it is | `D27/over-budget` 1 | A store was 11% over its 4 MiB |
 | 352 | The copy | `D20/expired-at-once` 5 | Three transfers, 3.4 to 4.0 s old |
 | 358 | The copy | `D27/over-budget` 5 | At most 2% over |
@@ -400,7 +400,7 @@ We hold both for false alarms too, but that is by likeness. The check was left a
 
 ## The list and its check, against the originals
 
-The reviewer read every line that differs from those of the outside testing. **No promise was dropped or weakened.** The list differs by one link, and by D81 to D94, which are new. No check, act, limit or default was removed or loosened.
+The reviewing model read every line that differs from those of the outside testing. **No promise was dropped or weakened.** The list differs by one link, and by D81 to D94, which are new. No check, act, limit or default was removed or loosened.
 `D71/denies` allows "not yet" for a minute after an indexer's own fault, but the original ignored that answer altogether. `D86/delivered` may go untested in a default run, but it is new. [The changed tests](../replaced-tests.md#a-last-reading-of-the-repairs-and-of-what-stayed-narrower) have their verdicts too.
 
 ## What became of W1 to W22

@@ -3,7 +3,7 @@
 > 2027-01-02, `3efb171`. **A record.** It is of the code from `67ac48f` to `260a6af`. All but the last three runs had the flow control that [one
 > queue](../decisions/one-queue.md) replaced.
 
-These are the checks of the promises on real processes, up to `260a6af`, in order of time. Each was reported by an examiner who had written none of the system.
+These are the checks of the promises on real processes, up to `260a6af`, in order of time. Each was reported by a model that had written none of the system.
 [The promises](../../check/promises.md) gives the result for the code that ships.
 
 **At full size the check has failed three times: P5 was broken.** In [the eighth run](#the-eighth-run-full-size-and-it-failed-after-the-split), of `feafd80`, the network kept up
@@ -125,7 +125,7 @@ Five things in the first run are no broken promise, but worth knowing:
 
 ## The third run: power cuts, partitions and delay
 
-Another examiner, who also wrote none of the system, ran the same commit on 13 eight-core machines. They were virtual, and each
+Another model, which also wrote none of the system, ran the same commit on 13 eight-core machines. They were virtual, and each
 delayed what it sent by 0 to 110 ms. There were 10 validators, of which 4 and 9 lied, three gateways, and 4 million wallets. For 240
 seconds the load offered 15,000 transfers a second, 1% of them abandoned, with 150 reads and 12 cheats a second, beside the added
 clients. A checkpoint was due every 64 MiB. Load, limits and faults were fixed beforehand, and it ran once. One power cut was tried
@@ -443,7 +443,7 @@ The slowest abandoned one took 28.0 s to settle.
 | P10 | 8 | 96,266 and 73,784 | Silent all 228 times that one was pressed while catching up; all 128 first answers held what had been lost |
 | Feeds | | | All 424 payments were shown, with no gap |
 
-One tidying of the code came later. A reviewer found that it changes no behaviour, and the check was not repeated for it.
+One tidying of the code came later. A reviewing model found that it changes no behaviour, and the check was not repeated for it.
 
 No test or check was weakened between `b59e702` and `3af42ff`. The two tests of liars that hide an overload are no longer ignored, and pass unchanged.
 

@@ -123,7 +123,7 @@ Only the last four rows are of `693570f`. The acts `calm`, `rot` and `wipe-besid
 
 ## Two more, of `41281c3`
 
-Another independent reviewer made these, and passed on only the figures below.
+Another independent model made these, and passed on only the figures below.
 
 | Flags | Broken, and how often | Note |
 |---|---|---|

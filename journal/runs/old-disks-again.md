@@ -2,7 +2,7 @@
 
 > 2027-01-02, `2519e2e`. **A record.**
 
-An independent reviewer ran these after [V1](../bugs/V1-old-disk.md) lost its exception for new stores, on four cores of a machine with a load average of 100 to 220. Each was run once.
+An independent model ran these after [V1](../bugs/V1-old-disk.md) lost its exception for new stores, on four cores of a machine with a load average of 100 to 220. Each was run once.
 *Before* is a release build of `d39e2d0`. *After* is a debug build of `04fb235` with the changes of `f90924a` and `2519e2e`.
 
 | [The outside check](../../check/README.md) | Before | After |

@@ -2,7 +2,7 @@
 
 > 2027-01-10, `5e0e1951`. **A record.**
 
-The reviewer was a model that wrote none of the code, and had half an hour. It read the changes since `61dad17d` on which safety rests.
+The reviewing model was a model that wrote none of the code, and had half an hour. It read the changes since `61dad17d` on which safety rests.
 **The signature kernel is fit to be the default. The rules' changes held. Compact reads had one flaw, [Z4600](../bugs/Z4600-a-retired-key-and-f-liars-prove-a-balance.md).**
 
 ## The kernel

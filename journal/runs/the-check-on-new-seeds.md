@@ -2,7 +2,7 @@
 
 > 2027-01-03, `15a0a121`. **A record.**
 
-An independent reviewer, who wrote none of the code, ran [the outside check](../../check/README.md) again against [the list of promises](../../check/promises.md). The check was unchanged since [its last runs](checking-every-promise-again.md#on-dce7b7c).
+An independent model, who wrote none of the code, ran [the outside check](../../check/README.md) again against [the list of promises](../../check/promises.md). The check was unchanged since [its last runs](checking-every-promise-again.md#on-dce7b7c).
 These are release builds, two runs at a time, each on five cores that were set aside for it. The rest of the machine was busy, but no run had a stall.
 
 There were two series. The first comes first, and [the second](#after-the-last-fixes) is of the last fixes.
@@ -57,7 +57,7 @@ All excused `P8/undecided` and `P3/signed-twice-after-loss` ([J21](../bugs/J21-s
 | `-seed 451 -faulty dark -lesser=false -budget-mib 64 -acts kill,pause,mesh,blackout` | 35 | 5,066 | 28 and 0 | Passed |
 | `-seed 452 -faulty dark -lesser=false -budget-mib 64 -acts kill,pause,mesh,blackout` | 28 | 4,152 | 22 and 0 | Passed |
 
-Seeds 432 to 434 were the reviewer's mistake. They name acts of an earlier copy of the check, which was not kept, so the check exited with 2.
+Seeds 432 to 434 were the reviewing model's mistake. They name acts of an earlier copy of the check, which was not kept, so the check exited with 2.
 
 ## On `5dae763`
 
@@ -105,7 +105,7 @@ The short run that CI makes has budgets of 64 MiB and no `fill`. Seeds 451, 452 
 
 ## After the last fixes
 
-Another independent reviewer made 48 more runs in the same way, with the same check and the same two excuses. Every run is here, and none was repeated.
+Another independent model made 48 more runs in the same way, with the same check and the same two excuses. Every run is here, and none was repeated.
 **46 passed and [two failed](#the-two-failures). None found money spent twice, or a payment reversed.** They certified 1.9 million transfers. No run had a stall, no check was found unable to fail, and no node's log holds a panic.
 
 Three small fixes to how a rebooted validator rejoins came meanwhile, so there are four builds. The seeds that are skipped were never started.

@@ -7,7 +7,7 @@ It follows [the earlier checks](checks-of-the-promises.md), three of which faile
 
 ## The review of the scenario
 
-[`full-size.toml`](../../scenarios/full-size.toml) repeats the eighth run, whose script was not kept. Before it first ran, someone who had not written it compared the two.
+[`full-size.toml`](../../scenarios/full-size.toml) repeats the eighth run, whose script was not kept. Before it first ran, a model that had not written it compared the two.
 They found its workload and faults as strict as the eighth run's. It has no reserve, where every other run at full size has one. They judged that right, since a reserve would change who pays what.
 They demanded five things.
 
@@ -19,7 +19,7 @@ They demanded five things.
 | Only `isolate` was timed as it caught up. | So is `unheard`, and every honest validator after a `split`. |
 | A comment said that at most 26 validators are faulty. | It now says that 32 to 34 are down or lying at second 450. |
 
-Another reviewer then read those changes to the scenarios and the lab (`a955f2f`), and found them stricter. After a split all validators are about equally behind, so that
+Another reviewing model then read those changes to the scenarios and the lab (`a955f2f`), and found them stricter. After a split all validators are about equally behind, so that
 timing catches only one that was behind already.
 
 ## Rehearsals

@@ -2,7 +2,7 @@
 
 > 2027-01-02, `8379158`. **A record.**
 
-An independent reviewer upgraded running networks from a release build of `8fbde3f` to one of `8379158`, with `scripts/one-machine --next-build`. The load, the examiner and the checker were the older build's.
+An independent model upgraded running networks from a release build of `8fbde3f` to one of `8379158`, with `scripts/one-machine --next-build`. The load, the examiner and the checker were the older build's.
 There were 100,000 wallets, two gateways, an indexer, a merchant and an auditor, and about 350 payments a second, with cheats and crashing senders. The machine was shared, and over 95% busy. Each run was played once.
 
 The gateways went first. The lab upgrades the indexer and the merchant at half time, so only the third run has [the changelog's](../../CHANGELOG.md) order in full.
