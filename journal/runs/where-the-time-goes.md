@@ -139,7 +139,7 @@ The three clusters took 640 core-hours. Each spent two minutes deriving wallets'
 The question: is the attack's 18 s our code, or those machines? And is it the uplinks of twelve gateways, each of which sends 145 MB/s through a tunnel that one thread carries?
 One machine has no such tunnel, and cannot carry 100 validators at this rate. So one cluster runs 0.2.0 and this build with twelve gateways, and this build with 24. To spare the cluster, the runs are short and have four million wallets.
 
-**It is our code.** All the machines were Zen 5, and the median one lost 8 to 11% to steal. Each run lasted 20 s. We stopped waiting for the hostile senders' records, so none was judged.
+**It is not the machines.** All of them were Zen 5, and the median one lost 8 to 11% to steal. Each run lasted 20 s. We stopped waiting for the hostile senders' records, so none was judged.
 
 | Each build with its own lab | 0.2.0, twelve gateways | `a536ca7f`, twelve | `a536ca7f`, 24 |
 |---|---|---|---|
@@ -150,3 +150,6 @@ One machine has no such tunnel, and cannot carry 100 validators at this rate. So
 | Its threads, % of a core: links; replies; long replies | 62; 12; **0** | 86; 5; **17** | 67; 31; **24** |
 
 Our guess of full uplinks was wrong: 0.2.0 sent more, and twice the gateways did worse. So it is a cost that each gateway pays whatever its share of the load, and it comes in with the long replies, from the first second. This cluster took 81 core-hours.
+We then blamed the product's new code, which was wrong too. With 0.2.0's lab, this build did as well as 0.2.0 on one machine. **The newer lab's liars reach an old hole:** they fetch through gateways' relays, on the links that carry votes.
+
+The next question: does closing that hole hold at full size, and do the ledgers now come to rest? Among 31 on one machine, the liars and their victims are a third as many. One short run answers it, while there is time to mend more.
