@@ -215,8 +215,7 @@ async fn approve(file: &Path, args: &validator::Args, out: Output) -> Result<()>
         );
     }
     let prose = format!(
-        "{}\nYour validator backs it from now on. Once a quorum has, it may be too late to revoke,\n\
-         and no validator can recover on a build that knows nothing of rosters.",
+        "{}\nYour validator backs it from now on. Once a quorum has, it may be too late to revoke.",
         summary(&draft, rosters)
     );
     out.print(&value, prose);
