@@ -58,6 +58,17 @@ test("its links are paid once, and its pending one learns its shop from the link
   assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 1, 3, 2], 0]);
 });
 
+test("what 0.2.0 left pending waits to be asked for, and is then paid once", async (t) => {
+  const { ledger, wallet, history } = await open(t, "806db036");
+  assert.deepEqual(history, ["2 pending", "1 confirmed"]);
+  ledger.receipts.push(...(await wallet.statement.receipts()));
+
+  await assert.rejects(wallet.pay(order(3)), { code: "blocked" });
+  await assert.rejects(wallet.sync(), { code: "pending" });
+  for (const number of [1, 2, 3, 2]) await wallet.pay(order(number));
+  assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2, 3], 0]);
+});
+
 test("what it cancelled may have been a deposit, so one more like it is not said to have paid it (Z1267)", async (t) => {
   const { ledger, wallet } = await open(t, "619b9194");
   ledger.receipts.push(...(await wallet.statement.receipts()).reverse());

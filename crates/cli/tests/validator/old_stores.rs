@@ -6,15 +6,28 @@ use std::{fs, path::Path, process::Command};
 #[path = "../harness/old_network.rs"]
 mod old_network;
 
-/// The real binary of `8cf3c353` wrote `store-5`, as validator 0 of these tests' network. It made a checkpoint of 28 transfers,
-/// settled three more, locked one, and was killed.
+/// The real binaries of `8fbde3f`, `8379158` and `f38c1b5` wrote these.
+#[tokio::test]
+async fn stores_of_versions_2_to_4_open_whole() {
+    for name in ["store-2", "store-3", "store-4"] {
+        opens_whole_once_it_thaws(name, 11).await;
+    }
+}
+
+/// That of `8cf3c353` wrote this one.
 #[tokio::test]
 async fn a_store_of_version_5_opens_whole() {
+    opens_whole_once_it_thaws("store-5", 28).await;
+}
+
+/// Its writer was validator 0, with these tests' key. It made a checkpoint of that many transfers, settled three more,
+/// locked one, and was killed.
+async fn opens_whole_once_it_thaws(name: &str, checkpoint: u64) {
     let mut cluster = Cluster::new().await;
     cluster.kill(&ALL);
     cluster.reboot(&[0]);
     let (old, config) = (
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/validator/store-5"),
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/validator/{name}")),
         cluster.config(0),
     );
     fs::copy(
@@ -50,9 +63,9 @@ async fn a_store_of_version_5_opens_whole() {
         let status = cluster.status(0).await;
         assert_eq!(
             (status.checkpoint, status.settled, status.locked),
-            (28, 31, 1)
+            (checkpoint, checkpoint + 3, 1)
         );
-        cluster.assert_settled(&[0], 31).await;
+        cluster.assert_settled(&[0], checkpoint + 3).await;
         cluster.kill(&[0]);
     }
     assert!(!cluster.log(0).contains("recover"));

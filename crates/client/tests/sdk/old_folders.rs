@@ -17,12 +17,28 @@ fn copy_of(old: &str) -> tempfile::TempDir {
     folder
 }
 
-/// The command of `8cf3c353` wrote this outbox, of version 6, against the fake gateway. It paid 1.00 with the id `paid`,
-/// and left 2.00 pending with the id `pending`.
+/// The command of `8fbde3f` wrote this one.
+#[tokio::test]
+async fn an_outbox_of_version_3_keeps_its_receipts_and_can_finish_or_cancel() {
+    keeps_its_receipts_and_can_finish_or_cancel("tests/outbox-3").await;
+}
+
+/// That of `8cf3c353` wrote this one.
 #[tokio::test]
 async fn an_outbox_of_version_6_keeps_its_receipts_and_can_finish_or_cancel() {
+    keeps_its_receipts_and_can_finish_or_cancel("tests/outbox-6").await;
+}
+
+/// That of `806db036` wrote this one.
+#[tokio::test]
+async fn an_outbox_of_version_9_keeps_its_receipts_and_can_finish_or_cancel() {
+    keeps_its_receipts_and_can_finish_or_cancel("tests/outbox-9").await;
+}
+
+/// Against the fake gateway, its writer paid 1.00 with the id `paid`, and left 2.00 pending with the id `pending`.
+async fn keeps_its_receipts_and_can_finish_or_cancel(old: &str) {
     for cancels in [false, true] {
-        let folder = copy_of("tests/outbox-6");
+        let folder = copy_of(old);
         let fake = Fake::new();
         let wallet = Wallet::open(folder.path(), fake.client(&[Honest]).await).unwrap();
         let named = |amount, key| payment(amount, key).stamped(wallet.address());

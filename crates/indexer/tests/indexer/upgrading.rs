@@ -67,18 +67,18 @@ async fn an_old_database_keeps_its_cursors_and_an_entry_in_the_long_form_can_be_
     copy.proved_complete(&world).await;
 }
 
-/// What the binary of `8cf3c353` wrote, as it followed thirteen payments. `page.json` is how it listed them.
-fn written_by_8cf3c353(name: &str) -> Vec<u8> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/8cf3c353");
-    fs::read(folder.join(name)).unwrap()
+/// What the binary of `build` wrote, as it followed thirteen payments. `page.json` is how it listed them.
+fn written_by(build: &str, name: &str) -> Vec<u8> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
+    fs::read(folder.join(build).join(name)).unwrap()
 }
 
-async fn restore_8cf3c353(database: Database) -> Database {
+async fn restore(build: &str, database: Database) -> Database {
     match database {
         Database::Sqlite(folder) => {
             let name = "history.sqlite";
             fs::create_dir(&folder).unwrap();
-            fs::write(folder.join(name), written_by_8cf3c353(name)).unwrap();
+            fs::write(folder.join(name), written_by(build, name)).unwrap();
             Database::Sqlite(folder)
         }
         Database::ClickHouse(mut shards) => {
@@ -86,12 +86,12 @@ async fn restore_8cf3c353(database: Database) -> Database {
             let (server, name) = shard.rsplit_once('/').unwrap();
             let create = http().post(server).body(format!("CREATE DATABASE {name}"));
             create.send().await.unwrap().error_for_status().unwrap();
-            let tables = String::from_utf8(written_by_8cf3c353("clickhouse/tables.sql")).unwrap();
+            let tables = String::from_utf8(written_by(build, "clickhouse/tables.sql")).unwrap();
             for statement in tables.trim_end().split_terminator(';') {
                 on_shard(&shard, statement).await;
             }
             for table in ["transfers", "proofs", "keys", "spans", "notes"] {
-                let rows = written_by_8cf3c353(&format!("clickhouse/{table}.native"));
+                let rows = written_by(build, &format!("clickhouse/{table}.native"));
                 let insert = request(&shard, &format!("INSERT INTO {table} FORMAT Native"));
                 insert
                     .body(rows)
@@ -108,11 +108,22 @@ async fn restore_8cf3c353(database: Database) -> Database {
     }
 }
 
-/// No validator can be reached, so all that it shows comes from that database.
+#[tokio::test]
+async fn a_database_that_the_real_8fbde3f_wrote_opens_whole() {
+    let world = World::new().await;
+    let database = Database::Sqlite(world.root.path().join("data"));
+    opens_whole(&world, "8fbde3f", database).await;
+}
+
 #[tokio::test]
 async fn a_database_that_the_real_8cf3c353_wrote_opens_whole() {
     let world = World::new().await;
-    let genesis = serde_json::from_slice(&written_by_8cf3c353("genesis.json")).unwrap();
+    opens_whole(&world, "8cf3c353", new_database(&world)).await;
+}
+
+/// No validator can be reached, so all that it shows comes from that database.
+async fn opens_whole(world: &World, build: &str, database: Database) {
+    let genesis = serde_json::from_slice(&written_by(build, "genesis.json")).unwrap();
     let old = NetworkFolder {
         network: Network::new(genesis).unwrap(),
         peers: Peers {
@@ -124,13 +135,13 @@ async fn a_database_that_the_real_8cf3c353_wrote_opens_whole() {
     fs::create_dir(&folder).unwrap();
     old.save(&folder).unwrap();
 
-    let database = restore_8cf3c353(new_database(&world)).await;
-    let mut indexer = Indexer::with(&world, database, |config| config.network = folder);
+    let database = restore(build, database).await;
+    let mut indexer = Indexer::with(world, database, |config| config.network = folder);
     indexer.history = History::new(Arc::new(old.network), &[&indexer.url]).unwrap();
     let has_loaded = async || indexer.fetch("holes").await.error_for_status().ok();
     eventually("loading", has_loaded).await;
 
-    let page: Page = serde_json::from_slice(&written_by_8cf3c353("page.json")).unwrap();
+    let page: Page = serde_json::from_slice(&written_by(build, "page.json")).unwrap();
     let listed = Vec::from_iter(page.transfers.iter().map(|it| (it.transfer, it.issued)));
     let mut search = Search {
         order: Order::Oldest,
@@ -143,7 +154,8 @@ async fn a_database_that_the_real_8cf3c353_wrote_opens_whole() {
         indexer.history.receipt_by_id(record.id).await.unwrap();
     }
     let status = indexer.wait_for("a status", |_| true).await;
-    assert!(status.damage.is_none() && status.complete.is_some());
+    // Version 1's word that it was complete covered no receipts, so the upgrade drops it.
+    assert!(status.damage.is_none() && (status.complete.is_some() || build == "8fbde3f"));
 
     if let Database::ClickHouse(_) = indexer.database {
         let numbered = "SELECT count() FROM system.tables WHERE database = currentDatabase() \

@@ -1,7 +1,7 @@
 //! Books and a send log that a release wrote open whole.
 //!
-//! `tests/books-5` is from `lantern merchant` at `8cf3c353`, and `tests/books-6` at `619b9194`, on test networks.
-//! `answers.json` has the lists as each gave them.
+//! `tests/books-4` is from `lantern merchant` at `8fbde3f`, `books-5` at `8cf3c353`, `books-6` at `619b9194`, and
+//! `books-6-chained` at `806db036`, on test networks. `answers.json` has the lists as each gave them.
 
 use crate::shop::eventually;
 use lantern_client::{Client, Wallet};
@@ -12,20 +12,21 @@ use std::{fs, path::Path};
 use tokio::net::TcpListener;
 
 /// Checks each field of each record, and each receipt. No gateway answers, so nothing is learned from the network.
-async fn assert_opens_whole(version: u8, with_database: bool) {
+async fn assert_opens_whole(version: &str, with_database: bool) {
     let released = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/books-{version}"));
     let text = |name| fs::read_to_string(released.join(name)).unwrap();
     let network = Network::new(serde_json::from_str(&text("genesis.json")).unwrap()).unwrap();
     let client = Client::new(network.clone(), &["http://127.0.0.1:1"]).unwrap();
 
     let folder = tempfile::tempdir().unwrap();
-    let instance = if version == 5 { "a" } else { "shop0" };
+    let instance = if version == "6" { "shop0" } else { "a" };
     let log = folder
         .path()
         .join(format!("send-logs-{}/{instance}", network.id()));
     fs::create_dir_all(&log).unwrap();
-    for name in ["id", "last-run", "entries-0000000000"] {
-        fs::copy(released.join("send-log").join(name), log.join(name)).unwrap();
+    for file in fs::read_dir(released.join("send-log")).unwrap() {
+        let file = file.unwrap();
+        fs::copy(file.path(), log.join(file.file_name())).unwrap();
     }
     for name in ["key.json", "merchant.db"]
         .iter()
@@ -96,21 +97,36 @@ async fn assert_opens_whole(version: u8, with_database: bool) {
 }
 
 #[tokio::test]
+async fn the_books_of_version_4_open_whole() {
+    assert_opens_whole("4", true).await;
+}
+
+#[tokio::test]
 async fn the_books_of_version_5_open_whole() {
-    assert_opens_whole(5, true).await;
+    assert_opens_whole("5", true).await;
 }
 
 #[tokio::test]
 async fn a_send_log_of_version_5_brings_everything_back_to_empty_books() {
-    assert_opens_whole(5, false).await;
+    assert_opens_whole("5", false).await;
 }
 
 #[tokio::test]
 async fn the_books_of_version_6_open_whole() {
-    assert_opens_whole(6, true).await;
+    assert_opens_whole("6", true).await;
 }
 
 #[tokio::test]
 async fn a_send_log_with_no_hashes_brings_everything_back_to_empty_books() {
-    assert_opens_whole(6, false).await;
+    assert_opens_whole("6", false).await;
+}
+
+#[tokio::test]
+async fn the_books_of_release_0_2_0_open_whole() {
+    assert_opens_whole("6-chained", true).await;
+}
+
+#[tokio::test]
+async fn a_chained_send_log_brings_everything_back_to_empty_books() {
+    assert_opens_whole("6-chained", false).await;
 }
