@@ -17,6 +17,7 @@ func TestChangesOfKeysGetTheVerdictsOfTheVectors(t *testing.T) {
 			BadReceipts []Receipt `json:"bad_receipts"`
 			Reads       []ReadProof
 			ShortKeys   []SignedKey `json:"short_keys"`
+			HostileKeys []SignedKey `json:"hostile_short_keys"`
 			Short       []string
 			MixedShort  string `json:"mixed_short"`
 		}
@@ -49,7 +50,7 @@ func TestChangesOfKeysGetTheVerdictsOfTheVectors(t *testing.T) {
 	}
 
 	till := &Till{Committee: c}
-	for i, key := range v.ShortKeys {
+	for i, key := range append(v.HostileKeys, v.ShortKeys...) {
 		if !till.Learn(key) {
 			t.Errorf("it refuses key %d", i)
 		}

@@ -164,22 +164,20 @@ func (t *Till) Verify(code string) (settled Settled, signers []int, err error) {
 	if !prefixed || badText != nil || badBytes != nil || len(rest) > 0 || settled.Epoch != t.Epoch || len(r.Signers) != len(t.Validators) {
 		return settled, nil, errors.New("malformed")
 	}
-	var keys []BlsKey
-	for _, in := range t.chain.Load().seatings {
-		if keys, signers, err = t.named(in, r); err == nil {
-			break
+	err = errUnknownKey
+	for _, in := range t.chain.Load().seatings { // Two keys of one seat may have the same hint.
+		keys, signers, unknown := t.named(in, r)
+		switch {
+		case unknown != nil:
+		case len(signers) < t.quorum():
+			err = errors.New("no quorum")
+		case !blsVerify(keys, "SIG", slices.Concat([]byte("lantern/settled"), t.ID[:], signed), r.Signature):
+			err = errors.New("a wrong signature")
+		default:
+			return settled, signers, nil
 		}
 	}
-	if err != nil {
-		return settled, nil, err
-	}
-	if len(signers) < t.quorum() {
-		return settled, nil, errors.New("no quorum")
-	}
-	if !blsVerify(keys, "SIG", slices.Concat([]byte("lantern/settled"), t.ID[:], signed), r.Signature) {
-		return settled, nil, errors.New("a wrong signature")
-	}
-	return settled, signers, nil
+	return settled, nil, err
 }
 
 func (t *Town) learnKeys(till *Till) {

@@ -159,12 +159,17 @@ impl ShortKeys {
             });
             points.collect::<Result<Vec<_>, _>>()
         };
-        let in_any = || network.committees().find_map(|it| points_in(it).ok());
-        let points = points_in(network.committee()).or_else(|why| in_any().ok_or(why))?;
-        if !is_signed(&points, SIGNING, &settled.message(network), signature) {
-            return Err(Invalid::Signature.into());
+        // A later key of a seat may have the same hint, by chance or by choice. So each committee that fits is tried.
+        let mut fitting = Vec::from_iter(network.committees().filter_map(|it| points_in(it).ok()));
+        fitting.dedup();
+        if fitting.is_empty() {
+            points_in(network.committee())?;
         }
-        Ok(*settled)
+        let message = settled.message(network);
+        match (fitting.iter()).any(|points| is_signed(points, SIGNING, &message, signature)) {
+            true => Ok(*settled),
+            false => Err(Invalid::Signature.into()),
+        }
     }
 
     /// Those of the validator that has `seat` in `committee`.

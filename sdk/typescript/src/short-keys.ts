@@ -90,25 +90,29 @@ export class ShortKeys {
     demand(signers.filter(Boolean).length >= network.quorum, "fewer than a quorum of validators signed it");
 
     const [sum, wanted] = [hex(signature, 48), hints === undefined ? undefined : parseHints(hints)];
-    const named = (seats: Checked[][], seat: number) =>
-      seats[seat]!.find(({ key }) => hint(key, sum) === signers[seat]);
+    const isWanted = ({ signer, key }: Checked) =>
+      !wanted || wanted[signer] === hint(key, hex(transfer.reference, 16));
     // It names no committee. But its signers must all have sat in one, since each has liars of its own.
-    const committees = network.generations.map((generations) => this.#of(generations));
-    const seats = committees.find((it) => signers.every((hint, seat) => hint === 0 || named(it, seat)));
-    const points = signers.flatMap((isSigner, seat) => {
-      if (!isSigner) return [];
-      const found = seats && named(seats, seat);
-      if (!found || (wanted && wanted[seat] !== hint(found.key, hex(transfer.reference, 16))))
-        throw new LanternError("unknown_key");
-      found.point ??= bls.G2.Point.fromBytes(hex(found.key, 96));
-      return [found.point];
-    });
+    // A later key of a seat may have the same hint, by chance or by choice. So each committee that fits is tried.
+    const fitting = new Map<string, Checked[]>();
+    for (const generations of network.generations) {
+      const named = this.#of(generations).flatMap((keys, seat) =>
+        signers[seat] ? [keys.find(({ key }) => hint(key, sum) === signers[seat])] : [],
+      );
+      if (named.every((it): it is Checked => it !== undefined && isWanted(it)))
+        fitting.set(named.map((it) => it.key).join(), named);
+    }
+    if (fitting.size === 0) throw new LanternError("unknown_key");
 
     return judge(() => {
       const statement = network.message(settledBytes(settled));
       const message = bls.shortSignatures.hash(join(utf8ToBytes("lantern/settled"), statement), SIGNING);
-      const key = points.reduce((a, b) => a.add(b));
-      demand(bls.shortSignatures.verify(sum, message, key), "it was altered, or is from another network");
+      const pointOf = (it: Checked) => (it.point ??= bls.G2.Point.fromBytes(hex(it.key, 96)));
+      const sumOf = (keys: Checked[]) => keys.map(pointOf).reduce((a, b) => a.add(b));
+      const isSigned = [...fitting.values()].some((it) =>
+        bls.shortSignatures.verify(sum, message, sumOf(it)),
+      );
+      demand(isSigned, "it was altered, or is from another network");
       return settled;
     });
   }
@@ -141,17 +145,18 @@ export class ShortKeys {
     const newest = this.network.generations[0]!;
     const holders = newest.reduce((sum, generation) => sum + generation + 1, 0);
     demand(keys.length <= KEYS_PER_SEAT * holders, "it lists too many keys");
-    const isKnown = (signer: number, key: Hex) => this.#seats[signer]!.some((it) => it.key === key);
-    const news = keys.filter(({ signer, statement: { key } }) =>
-      newest[signer] === 0 ? this.#wants({ signer, key }) : !isKnown(signer, key),
+    // One of a seat's keys may certify another's short key, so only a signature shows whether that is news.
+    const news = keys.filter(
+      ({ signer, statement: { key } }) => newest[signer] !== 0 || this.#wants({ signer, key }),
     );
-    const proofs = news.map(({ signer, statement: { epoch, key, possession }, signature }) => {
+    const proofs = news.flatMap(({ signer, statement: { epoch, key, possession }, signature }) => {
       demand(epoch === this.network.genesis.epoch, "a key is for another committee");
       const statement = join(u64(epoch), hex(key, 96), hex(possession, 48));
       const generation = this.network.generationOf("lantern/short-key", { signer, statement, signature });
+      if (!this.#wants({ signer, key, generation })) return [];
       const point = bls.G2.Point.fromBytes(hex(key, 96));
       demand(!point.is0(), "a key is the identity");
-      return { signer, key, generation, point, possession };
+      return [{ signer, key, generation, point, possession }];
     });
     demand(proofs.length === 0 || arePossessed(proofs), "a key has no proof of possession");
     return proofs;

@@ -54,6 +54,13 @@ test("a till verifies offline the short receipts of each committee, and none who
   assert.throws(() => reopened.verify(mixed_short), { code: "unknown_key" });
 });
 
+test("whatever short keys the signers' predecessors and successors certify", async () => {
+  const keys = new ShortKeys(knowing(3));
+  for (const list of [vectors.committees.hostile_short_keys, short_keys]) await keys.learn(list);
+  assert.equal(keys.seats, 4);
+  for (const code of short) keys.verify(code);
+});
+
 test("a client asks for the rosters when it is told to, or when a proof names newer keys", async (t) => {
   const server = (listed: unknown[], refuses: boolean) =>
     serve(t, async (request, response) => {

@@ -167,6 +167,20 @@ fn short_keys() -> KeyList {
     KeyList { keys }
 }
 
+/// Bug Z4805. The retired key of seat 1 certifies its successor's short key. And the newcomer in seat 2 certifies one that has
+/// its predecessor's hint in the second receipt below. The seed of that was found by trying.
+fn hostile_short_keys() -> KeyList {
+    let network = knowing(3);
+    let certify = |seat, by: u8, it: &Sharer| {
+        Signed::new(&network, seat, &key(by), it.key().statement.clone())
+    };
+    let seed = Digest::of(&[&1612_u32.to_le_bytes()]).0;
+    let alike = Sharer::new(&network, 2, &SecretKey::from_seed(&seed));
+    let successor = &sharers([0, 1, 0, 0])[1];
+    let keys = vec![certify(1, 2, successor), certify(2, NEWCOMERS[1], &alike)];
+    KeyList { keys }
+}
+
 /// One by each committee, and then one whose signers never sat together.
 fn short_receipts() -> [ShortReceipt; 4] {
     [[0; 4], [0, 1, 0, 0], [0, 1, 1, 0], [0, 0, 1, 0]]
@@ -184,6 +198,7 @@ pub fn vectors() -> Value {
         "bad_receipts": [receipt(3, 2), receipt(2, 3)],
         "reads": ([0, 2, 3].map(read)),
         "short_keys": short_keys().keys,
+        "hostile_short_keys": hostile_short_keys().keys,
         "short": short,
         "mixed_short": mixed,
     })
@@ -196,6 +211,17 @@ fn a_short_receipt_verifies_for_ever_if_its_signers_sat_together() {
     keys.learn_all(&network, &short_keys()).unwrap();
     let verdicts = short_receipts().map(|it| keys.verify(&network, &it).err());
     assert_eq!(verdicts, [None, None, None, Some(Refusal::UnknownKey(1))]);
+}
+
+#[test]
+fn whatever_keys_its_signers_predecessors_and_successors_certify() {
+    let (network, mut keys) = (knowing(3), ShortKeys::default());
+    for list in [hostile_short_keys(), short_keys()] {
+        keys.learn_all(&network, &list).unwrap();
+    }
+    for receipt in &short_receipts()[..3] {
+        assert_eq!(keys.verify(&network, receipt).err(), None);
+    }
 }
 
 #[test]
