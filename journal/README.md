@@ -306,9 +306,9 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../ch
 | [The final runs on one machine](runs/final-runs-on-one-machine.md) | Costs against `8cf3c353` and `fb2a8e5`, lossy links, a hung gateway and a reboot. |
 | [Seeds with anchors](runs/seeds-with-anchors.md) | Every range of a sweep with anchors, reboots and lanes together, and the seeds that failed. |
 | [Reading the lineups' code](runs/reading-the-lineups-code.md) | A second reader's four finds in version 2, and a verdict on each departure from the design. |
-| [Attacking lineups](runs/attacking-lineups.md) | A third reader's eight finds in version 2, and what held on real processes with anchors. |
 | [Reviewing the speed work](runs/reviewing-the-speed-work.md) | A second reader's verdict on the signature kernel, the rules' changes and compact reads. |
 | [Besieging checkpoints](runs/besieging-checkpoints.md) | A tester's five finds in small proofs and parcels, and what held of private snapshots and beside 0.2.0. |
+| [Attacking new keys](runs/attacking-new-keys.md) | A tester's five finds in changes of keys and in pauses, and what held on real processes with anchors. |
 | [Attacking the rules that came with the keyring](runs/attacking-the-new-rules.md) | A tester's three finds in paying with no read and in pauses, and verdicts on seven proofs. |
 | [Attacking lineups](runs/attacking-lineups.md) | A third reader's nine finds in version 2, and what held on real processes with anchors. |
 

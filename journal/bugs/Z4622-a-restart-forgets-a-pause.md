@@ -19,7 +19,7 @@ A voter logs that end at a pause, in the record that a restart uses, and clears 
 
 **The cost.** Two small records for each pause. The format is unchanged.
 
-**What it leaves.** A peer that answers only after `n − f − 1` others may come too late to expose it. That is within [V1a](V1a-a-witness-vouches-for-an-old-disk.md)'s limit. No model has this step, and no fresh reader has attacked the fix.
+**What it leaves.** A peer that answers only after `n − f − 1` others may come too late to expose it. That is within [V1a](V1a-a-witness-vouches-for-an-old-disk.md)'s limit. No model has this step. [A fresh reader](../runs/attacking-new-keys.md) found no fault in the fix, and two beside it.
 
 ## Tests
 

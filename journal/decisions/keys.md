@@ -1,6 +1,6 @@
 # New keys
 
-> 2027-01-10, `c611e035`. **Holds.** No fresh reader has attacked it yet.
+> 2027-01-10, `c611e035`. **Holds.** [A fresh tester's attack](../runs/attacking-new-keys.md) found five bugs.
 
 Step 6 of [lineups](lineups.md). [The operator's steps](../../docs/rosters.md#replace-a-key) and [the client's rules](../../docs/protocol.md#committees) are in the guides.
 
@@ -42,7 +42,7 @@ Its faults were nearly all places where a seat stood for a key. Here an answer, 
 
 - **The twelve planted bugs have not been run.** Their edits apply, but nobody has seen their tests fail. The model's `OutPassesLaterKeys`, `VotesNameNoRoster` and `ReportsOfAnyRoster` got none here.
 - No program of 0.2.0 was run across a change of keys. A test sends its request, and gets the 426.
-- **Whoever gathers more than `f` keys of one committee, retired or not, can forge that committee's receipts.** A shop that delivers a receipt finds out. No design that lets old receipts verify offline can prevent it.
+- **Whoever gathers more than `f` keys of one committee, retired or not, can forge that committee's receipts.** A shop that delivers such a receipt [does not find out](../bugs/Z4804-retired-keys-keep-their-power.md). No design that lets old receipts verify offline can prevent it.
 - A till with no connection cannot check a short receipt that needs a new key. The phone can carry the key, but not its roster.
 - `shun` and the counts of conduct go by seat, so a newcomer inherits them.
 - The outside check verifies the vectors, but changes no key on its network. No test changes the key of a validator that has an anchor or a vault, in real processes.

@@ -20,6 +20,8 @@ pub enum Image {
     SeesAJump,
     /// One whose clock shows nothing. Each honest peer must have been shown a later life, by anyone, before it voted.
     SeesNothing,
+    /// One whose clock jumps, from between a claim and its admission. It needs nothing.
+    HasClaimed,
 }
 
 /// One rule that is removed, or one assumption that is broken.
@@ -33,6 +35,8 @@ pub enum Flaw {
     VotesAtOnce,
     /// What it logs while it asks counts as its own, when a peer shows it a position.
     LogGrowsWhileItAsks,
+    /// A claim outlasts a jump (Z4800).
+    KeepsItsClaim,
     /// Only a claim that is lodged raises a floor (Z4300).
     ShownRaisesNoFloor,
     /// One honest peer has heard nothing since the image was taken.
@@ -52,6 +56,8 @@ struct Process {
     /// A bit for each transfer.
     locks: u8,
     is_asking: bool,
+    /// A bit for each peer that has reported to its claim.
+    reports: u8,
 }
 
 impl Process {
@@ -77,7 +83,7 @@ pub(crate) struct State {
     row: Option<(u8, u8)>,
     peers: [Peer; 2],
     /// For each transfer and each life of A's that its lineup names: a bit for B, C and A.
-    signed: [[u8; 2]; 2],
+    signed: [[u8; 3]; 2],
 }
 
 /// Each names a process, a peer or both, and a vote also the transfer and the life.
@@ -112,7 +118,7 @@ impl Case {
             has_voted && !self.has(Flaw::APeerVotedBeforeItHeard)
         };
         let has_heard = |(q, peer): &(usize, &Peer)| match self.0 {
-            Image::Anchored => true,
+            Image::Anchored | Image::HasClaimed => true,
             Image::SeesAJump => peer.followed > image.position(),
             Image::SeesNothing => peer.shown > image.life && !voted_in_it(*q),
         };
@@ -153,7 +159,35 @@ impl Case {
         Some(state)
     }
 
+    /// Count a, which needs both honest peers. A report lists only the locks from before its floor rose.
+    fn claimants_moves(&self, state: &State, step: &mut impl FnMut(Step, &dyn Fn(&mut State))) {
+        let Some(me) = state.processes[1] else {
+            let back = Process {
+                life: if self.has(Flaw::KeepsItsClaim) { 1 } else { 2 },
+                is_asking: true,
+                ..Process::default()
+            };
+            return step(Step::ImageComesBack, &|it| it.processes[1] = Some(back));
+        };
+        for (q, peer) in state.peers.iter().enumerate() {
+            let listed = if peer.floor < me.life { peer.locks } else { 0 };
+            let reports = me.reports | 1 << q;
+            step(Step::ImageAsks(q), &|it| {
+                it.peers[q].floor = me.life;
+                it.processes[1] = Some(Process {
+                    locks: me.locks | listed,
+                    is_asking: reports != 0b11,
+                    reports,
+                    ..me
+                });
+            });
+        }
+    }
+
     fn images_moves(&self, state: &State, step: &mut impl FnMut(Step, &dyn Fn(&mut State))) {
+        if self.0 == Image::HasClaimed {
+            return self.claimants_moves(state, step);
+        }
         let Some(image) = state.image else {
             return step(Step::ImageIsTaken, &|it| it.image = it.processes[0]);
         };
@@ -197,11 +231,20 @@ impl Attack for Case {
     type Key = State;
 
     fn first_state(&self) -> State {
-        State {
+        let mut first = State {
             processes: [Some(Process::default()), None],
             row: Some((0, 0)),
             ..State::default()
+        };
+        if self.0 == Image::HasClaimed {
+            first
+                .processes
+                .iter_mut()
+                .flatten()
+                .for_each(|it| it.life = 1);
+            first.peers.iter_mut().for_each(|it| it.floor = 1);
         }
+        first
     }
 
     fn key(&self, state: &State) -> State {
@@ -236,12 +279,13 @@ impl Attack for Case {
             }
             let floor = match self.has(Flaw::ShownRaisesNoFloor) {
                 true => peer.floor,
-                false => first.life,
+                false => first.life.max(peer.floor),
             };
             step(Step::IsShownTheClaim(q), &|it| {
                 (it.peers[q].shown, it.peers[q].floor) = (first.life, floor)
             });
-            for (transfer, life) in (0..2).flat_map(|it| (peer.floor..2).map(move |at| (it, at))) {
+            let lives = peer.floor..if self.0 == Image::HasClaimed { 3 } else { 2 };
+            for (transfer, life) in (0..2).flat_map(|it| lives.clone().map(move |at| (it, at))) {
                 if peer.locks & !(1 << transfer) == 0 {
                     step(Step::PeerVotes(q, transfer, life), &|it| {
                         it.peers[q].locks = 1 << transfer;

@@ -56,7 +56,7 @@ fn each_rule_of_witnesses_is_needed() {
 #[test]
 fn no_image_of_a_machine_spends_twice() {
     use images::Image::*;
-    for image in [Anchored, SeesAJump, SeesNothing] {
+    for image in [Anchored, SeesAJump, SeesNothing, HasClaimed] {
         holds(images::Case(image, None).attack());
     }
 }
@@ -70,6 +70,7 @@ fn each_rule_against_images_is_needed_and_each_limit_is_real() {
         (SeesAJump, VotesAtOnce),
         (SeesAJump, LogGrowsWhileItAsks),
         (SeesAJump, APeerHasMissedAll),
+        (HasClaimed, KeepsItsClaim),
         (SeesNothing, ShownRaisesNoFloor),
         (SeesNothing, APeerHasMissedAll),
         (SeesNothing, APeerVotedBeforeItHeard),

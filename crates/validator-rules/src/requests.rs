@@ -12,7 +12,7 @@ use crate::{
     serve,
 };
 use lantern_protocol::{
-    Lineup, Occasion, Question, Read, Slot, ValidatorId,
+    Lineup, Occasion, Question, Read, Signed, Slot, ValidatorId,
     wire::{ASK_CONDUCT, ASK_SPELL, ASK_TENURES, Phase, Purpose, Reply, Request, RequestError},
 };
 use lantern_safety::{Fence, WallTime};
@@ -66,6 +66,12 @@ impl Validator {
         use Request as R;
         let purpose = request.purpose();
         if purpose == Purpose::Peer && peer.is_none() {
+            return Err(RequestError::Forbidden);
+        }
+        // One of these is kept for each seat. A liar could push that out with another by the same signer, or by a retired key.
+        if let R::Ballot(Signed { signer, .. }) | R::Endorse(Signed { signer, .. }) = request
+            && peer != Some(*signer)
+        {
             return Err(RequestError::Forbidden);
         }
 

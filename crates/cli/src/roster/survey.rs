@@ -50,7 +50,7 @@ impl Survey {
 
         ensure!(
             answers.iter().any(|answer| *answer != Answer::Silent),
-            "no validator answered; check the connection, and peers.toml"
+            "no validator answered; check the connection, and peers.toml. If all their keys have changed, get the newest network folder"
         );
         let rosters = rosters.into_inner();
         Ok(Self { rosters, answers })

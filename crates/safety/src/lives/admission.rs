@@ -10,7 +10,8 @@
 //! process after a break in its hold on the row. That keeps a process that has been replaced from giving void votes.
 //!
 //! With no anchor, a long *pause* is a break, since a resumed snapshot of memory looks like one. Until peers have answered, the process
-//! signs nothing, and reports as one that doubts. Any of them that has followed its log further then exposes it.
+//! signs nothing, and reports as one that doubts. Any of them that has followed its log further then exposes it. A claim that is
+//! not yet admitted ends at a pause, as at a restart.
 //!
 //! # Why b and c are safe
 //!
@@ -22,7 +23,7 @@
 //! `f` are impaired at that moment, one honest signer of each event is not. It reports the lock, and later lives inherit its floors.
 //! That is only a sketch, and the model has broken several drafts of it. So change these counts only with the model.
 
-use crate::{Adopted, ImpossibleLock, Instant, Safety, reports_needed};
+use crate::{Adopted, ImpossibleLock, Instant, Now, Safety, reports_needed};
 use lantern_protocol::{
     Life, Lineup, Position, Signed, Slot, ValidatorId,
     wire::{Claims, LifeReport, LifeStage, Request, Survey},
@@ -231,13 +232,14 @@ impl Safety {
     }
 
     /// Its hold on the anchor has had a break, or it has none and was paused. No vote leaves until it [has denials](Self::has_denials) again.
-    pub fn await_denials(&mut self) {
+    pub fn await_denials(&mut self, now: Now) {
         let end = (!self.wal.is_anchored()).then(|| self.synced_position());
         let admission = &mut self.lives.admission;
         (admission.is_after_break, admission.denials) = (true, BTreeMap::new());
         admission.paused_at = admission.paused_at.or(end);
         if end.is_some() {
             self.log_pause();
+            self.part_from_original(now);
         }
     }
 

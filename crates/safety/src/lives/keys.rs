@@ -2,7 +2,7 @@
 //!
 //! 1. A life begins with the generation of its key, so the new key's lives are above all that the old one can name.
 //! 2. Opening that roster raises the seat's floor to the new key's lowest life. That *closes* the committee before: no lineup of
-//!    that passes the floor. So a retired key counts among the `f` only until `f + 1` honest keys have opened the roster.
+//!    that passes the floor. But a retired key that leaks still counts among the `f` of its own committees (bug Z4804).
 //! 3. The new key claims a life, and is admitted as any other is. On an empty store it is lost. On its predecessor's it doubts, and
 //!    has jumped: its generation hides any standby of the old key, so only the word that there was none can stand in for reports.
 //! 4. Each committee has `f` liars of its own. So a count is made within one, and what was heard under another is forgotten.

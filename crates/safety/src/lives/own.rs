@@ -10,7 +10,7 @@
 //! After one it takes the stronger word, that no other process has voted.
 
 use crate::{
-    Instant, LifeState, LogIndex, Record, Safety, WallTime, Word,
+    Instant, LifeState, LogIndex, Now, Record, Safety, WallTime, Word,
     record::{Descent, Keeper, Loss},
 };
 use lantern_protocol::{
@@ -256,6 +256,17 @@ impl Safety {
         self.lives.own.claim = None;
         self.lives.admission.forget_reports();
         self.forget_cast_ballots();
+    }
+
+    /// It may be a snapshot, whose original has since been admitted. No report would list what that one went on to lock. So it
+    /// keeps no claim, and does not draw the lives that the original drew.
+    pub(super) fn part_from_original(&mut self, now: Now) {
+        let own = &mut self.lives.own;
+        let clocks = [now.steady.0, now.wall.0].map(u64::to_le_bytes);
+        own.entropy = Digest::of(&[&own.entropy.0, clocks.as_flattened()]);
+        if own.claim.is_some() {
+            self.drop_claim();
+        }
     }
 
     /// Logs a claim to a life above all that it knows of its seat. It makes none if the key has no life left, or no seat.

@@ -253,6 +253,21 @@ fn a_lost_store_jumps_though_it_is_shown_nothing() {
     assert!(claiming(Lost).life().unwrap().number() >= 1 << 44);
 }
 
+/// Bug Z4800. Snapshots of one memory hold the same entropy. The simulator's do not.
+#[test]
+fn a_pause_ends_a_claim_and_two_snapshots_then_draw_different_lives() {
+    let resume_at = |wall| {
+        let mut safety = claiming(Lost);
+        let (steady, wall) = (Instant::ZERO, WallTime(wall));
+        safety.await_denials(Now { steady, wall });
+        assert_eq!(safety.life(), None);
+        safety.claim_life();
+        safety.life().unwrap()
+    };
+    assert_eq!(resume_at(60_000), resume_at(60_000));
+    assert_ne!(resume_at(60_000), resume_at(60_001));
+}
+
 /// Otherwise the lower one's next life could pass the other, and a word about its disk would undo a takeover.
 #[test]
 fn two_stores_that_jump_from_one_floor_seldom_land_within_a_step() {

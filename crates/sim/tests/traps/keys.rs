@@ -17,7 +17,7 @@ use lantern_sim::ScriptedGateway;
 use lantern_validator_rules::{Effect, Input, Machine, Record, Time, Validator};
 
 /// Has the operators of `voters` give each of `seats` its next key, and waits until those have opened that.
-fn replace(cluster: &mut Cluster, seats: &[ValidatorId], voters: &[ValidatorId]) {
+pub(super) fn replace(cluster: &mut Cluster, seats: &[ValidatorId], voters: &[ValidatorId]) {
     let draft = cluster.draft_of_keys(voters[0], seats);
     (voters.iter()).for_each(|&id| cluster.approve(id, Some(&draft)));
     let has_it = |it: &Cluster, id| it.is_running(id) && it.rosters(id).id() == draft.id();
@@ -25,7 +25,7 @@ fn replace(cluster: &mut Cluster, seats: &[ValidatorId], voters: &[ValidatorId])
     assert!(cluster.run_until(30_000, is_open), "the roster opens");
 }
 
-fn succeeds(cluster: &mut Cluster, seat: ValidatorId) {
+pub(super) fn succeeds(cluster: &mut Cluster, seat: ValidatorId) {
     cluster.hand_over(seat);
     cluster.start(seat);
     joins(cluster, seat);

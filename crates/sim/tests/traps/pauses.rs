@@ -1,7 +1,11 @@
 //! Bug V1a. With no anchor, a snapshot of memory is resumed. It looks like a pause, so only peers can tell.
 
-use super::{amnesia::cannot_spend_again, *};
+use super::{
+    amnesia::cannot_spend_again, anchors::bob_pays, keys::replace, lives::of_four, reboots::reboot,
+    *,
+};
 use lantern_protocol::wire::{Reply, Request};
+use lantern_validator_rules::anchor::Row;
 
 /// Validator 0 is put back to before its vote for the shop, and is cut off. Validator 2 holds the rival, and has followed
 /// validator 0 further. Returns the receipt.
@@ -140,4 +144,88 @@ fn a_true_pause_keeps_its_life_beside_a_dark_validator() {
         assert_eq!(cluster.count(id, Event::Paused), 1);
         assert_eq!(cluster.count(id, Event::Joined), 1);
     }
+}
+
+/// Bug Z4800. The snapshot is from after a claim. The process went on to be admitted in that life, and to vote. Every peer is in
+/// reach, but a report lists only the locks from before that claim was lodged.
+fn does_not_join_the_life_that_it_had_claimed(mut cluster: Cluster, then: fn(&mut Cluster)) {
+    let has_claimed = |it: &Cluster| {
+        it.is_running(0) && !it.is_voting(0) && it.validator(0).safety().claim().is_some()
+    };
+    assert!(cluster.run_until(60_000, has_claimed));
+    let image = cluster.image(0);
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+
+    scatter(&mut cluster);
+    let payment = cluster.founding.transfer(ALICE, 0, SHOP, 100);
+    let paid = pocket(&mut cluster, &[payment], &[0, 1]);
+    let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 100)]);
+    for voter in [2, LIAR] {
+        cluster.vote(voter, &rival).unwrap();
+    }
+    cluster.heal();
+    bob_pays(&mut cluster, ALL);
+    cluster.run(60_000);
+
+    cluster.crash(0);
+    then(&mut cluster);
+    cluster.resume_image(0, image);
+    joins(&mut cluster, 0);
+    cannot_spend_again(&mut cluster, &paid);
+    bob_pays(&mut cluster, HONEST);
+}
+
+#[test]
+fn a_snapshot_of_a_recovery_claims_another_life() {
+    for has_a_new_key in [true, false] {
+        let mut cluster = of_four();
+        if has_a_new_key {
+            replace(&mut cluster, &[0], ALL);
+            cluster.hand_over(0);
+        }
+        cluster.wipe(0);
+        cluster.start(0);
+        does_not_join_the_life_that_it_had_claimed(cluster, |_| {});
+    }
+}
+
+#[test]
+fn so_does_one_of_a_doubt() {
+    let mut cluster = of_four();
+    reboot(&mut cluster, 0);
+    does_not_join_the_life_that_it_had_claimed(cluster, |_| {});
+}
+
+#[test]
+fn and_one_whose_anchor_has_lost_its_row() {
+    for is_wiped in [true, false] {
+        let mut cluster = anchored_cluster();
+        cluster.run(2_000);
+        match is_wiped {
+            true => cluster.wipe(0),
+            false => cluster.crash(0),
+        }
+        cluster.set_anchor_row(0, Row::Empty);
+        cluster.start(0);
+        does_not_join_the_life_that_it_had_claimed(cluster, |it| it.set_anchor_row(0, Row::Empty));
+    }
+}
+
+/// Bug Z4803. The process may have gone on to sign a better cut's state in its place, which need not contain this one.
+#[test]
+fn a_state_that_was_begun_before_a_pause_waits_for_peers_too() {
+    let mut cluster = of_four();
+    cluster.stall_jobs(0, 20_000);
+    while cluster.count(1, Event::Endorsed) == 0 {
+        bob_pays(&mut cluster, &[1, 2, LIAR]);
+        cluster.run(400);
+    }
+    cluster.isolate(0);
+    cluster.pause(0, 30_000);
+    cluster.run(31_000);
+    assert_eq!(cluster.count(0, Event::Paused), 1);
+    assert_eq!(cluster.count(0, Event::Endorsed), 0, "it has signed");
+    cluster.heal();
+    assert!(cluster.run_until(5_000, |it| it.count(0, Event::Endorsed) == 1));
 }

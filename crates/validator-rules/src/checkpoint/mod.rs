@@ -305,7 +305,8 @@ impl Checkpoints {
     fn sign_if_built(&mut self, replica: &mut Replica, net: &mut Net) {
         let (attempt, prune_point, state) = match std::mem::take(&mut self.stage) {
             Stage::Built(attempt, prune_point, state)
-                if self.schedule.may_sign(replica, attempt.cut_time()) =>
+                if replica.safety().may_sign_state()
+                    && self.schedule.may_sign(replica, attempt.cut_time()) =>
             {
                 (attempt, prune_point, state)
             }

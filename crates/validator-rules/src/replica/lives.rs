@@ -6,7 +6,7 @@ use lantern_protocol::{
     Ballot, Life, Lineup, Position, Signed, Slot, ValidatorId,
     wire::{Claims, LifeReport, LifeStage, RequestError, Survey},
 };
-use lantern_safety::{KeptLife, Lodging, NotAdopted, Pending, ReportQuestion, Sign};
+use lantern_safety::{KeptLife, Lodging, NotAdopted, Now, Pending, ReportQuestion, Sign};
 use std::collections::BTreeMap;
 
 impl Replica {
@@ -54,7 +54,8 @@ impl Replica {
     }
 
     pub fn await_denials(&mut self) {
-        self.safety.await_denials();
+        let wall = self.own_clock();
+        self.safety.await_denials(Now { wall, ..self.now });
     }
 
     pub fn begin_round_among(&mut self, members: BTreeMap<ValidatorId, Option<Signed<Life>>>) {

@@ -1,0 +1,184 @@
+//! What liars can do with the signatures of others: those of retired keys, and ballots that honest validators gave them.
+
+use super::{
+    anchors::bob_pays,
+    keys::{replace, succeeds},
+    lives::of_four,
+    *,
+};
+use lantern_protocol::{
+    Certificate, Life, LineupId, Signed, SignedBatch, StateClaim,
+    wire::{Delivery, Request, RequestFrame},
+};
+use lantern_validator_rules::{Audience, Effect, Input, Machine, Time, Validator};
+use std::collections::BTreeMap;
+
+fn is_lost(request: &Request) -> bool {
+    matches!(request, Request::Ballot(_) | Request::Endorse(_))
+}
+
+/// A liar that neither gives nor counts ballots and signatures on states. It tells every peer what `lie` makes of each input.
+struct Liar<F> {
+    inner: Box<dyn Machine>,
+    lie: F,
+    says: Vec<Request>,
+}
+
+fn lie(cluster: &mut Cluster, lie: impl FnMut(Time, &Input) -> Vec<Request> + Send + 'static) {
+    let says = Vec::new();
+    cluster.wrap(LIAR, |inner| Box::new(Liar { inner, lie, says }));
+    cluster.spread_over_regions();
+}
+
+impl<F: FnMut(Time, &Input) -> Vec<Request> + Send> Machine for Liar<F> {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.says.extend((self.lie)(now, &input));
+        if !matches!(&input, Input::Request(_, it) if is_lost(&it.request)) {
+            self.inner.handle(now, input);
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let say = |request| Effect::Request(Audience::All, RequestFrame { id: 0, request });
+        let mut own = std::iter::from_fn(|| self.inner.poll());
+        (self.says.pop().map(say)).or_else(|| {
+            own.find(|it| !matches!(it, Effect::Request(_, it) if is_lost(&it.request)))
+        })
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+/// Bug Z4801. The liar asks for two validators' ballots under a lineup of its own, and repeats those at every tick. Each would
+/// take the place of the one that a tally needs.
+#[test]
+fn a_liar_cannot_keep_its_seat_by_repeating_ballots() {
+    let mut cluster = of_four();
+    cluster.skew(2, -500);
+    let life = |&seat| Life::new(0, (seat == LIAR).into()).unwrap();
+    let (own, mut heard) = (Lineup::new(0, ALL.iter().map(life)), BTreeMap::new());
+    lie(&mut cluster, move |_, input| match input {
+        Input::Request(_, ask) => match &ask.request {
+            Request::WantBallot(ballot, _) => vec![Request::WantBallot(*ballot, own.clone())],
+            Request::Ballot(it) if it.signer < 2 => {
+                heard.insert((it.signer, it.statement.step), it.clone());
+                Vec::new()
+            }
+            _ => Vec::new(),
+        },
+        Input::Tick => heard.values().cloned().map(Request::Ballot).collect(),
+        _ => Vec::new(),
+    });
+
+    let draft = cluster.draft_of_keys(0, &[LIAR]);
+    for id in [0, 1] {
+        cluster.approve(id, Some(&draft));
+    }
+    cluster.run(2_500);
+    replace(&mut cluster, &[LIAR], HONEST);
+}
+
+/// Bug Z4801. The retired key signs for a turn to come, which would push out its successor's signature, and then for the first
+/// moment of this one, which would keep it out.
+#[test]
+fn a_retired_key_and_a_liar_stop_no_checkpoint() {
+    let mut cluster = of_four();
+    replace(&mut cluster, &[0], ALL);
+    succeeds(&mut cluster, 0);
+    let (network, retired) = (cluster.founding.network.clone(), cluster.founding.key(0, 0));
+    lie(&mut cluster, move |now, input| {
+        let turn = network.parameters().checkpoint_turn_ms;
+        let (state, lineup) = (network.genesis().state, LineupId::ZERO);
+        let sign = |time| {
+            Signed::new(
+                &network,
+                0,
+                &retired,
+                StateClaim {
+                    time,
+                    state,
+                    lineup,
+                },
+            )
+        };
+        let times = [(now.wall + turn / 2) / turn * turn, now.wall + 2 * turn];
+        match input {
+            Input::Tick => times.map(sign).map(Request::Endorse).into(),
+            _ => Vec::new(),
+        }
+    });
+
+    let made = |it: &Cluster| {
+        HONEST
+            .iter()
+            .all(|&id| it.count(id, Event::Checkpointed) > 1)
+    };
+    let mut payments = (0..100).map(|_| {
+        bob_pays(&mut cluster, HONEST);
+        cluster.run_until(400, made)
+    });
+    assert!(payments.any(|is_made| is_made), "checkpoints have stopped");
+}
+
+/// The receipt for the first transfer of `batch`, once the keys that `seats` had in its committee have added to `votes`.
+fn forge(
+    cluster: &Cluster,
+    batch: &SignedBatch,
+    mut votes: Certificate,
+    seats: &[ValidatorId],
+) -> Receipt {
+    let forged = |&seat| cluster.founding.blind_vote(seat, &votes.header);
+    let forged = Vec::from_iter(seats.iter().map(forged));
+    votes.votes.extend(forged);
+    votes.votes.sort_by_key(|vote| vote.voter);
+    Cluster::receipt(batch, 0, &votes)
+}
+
+/// Bug Z4804. Every key in office is honest, and Alice has signed nothing.
+#[test]
+#[should_panic(expected = "retired keys have spent Alice's money")]
+fn a_quorum_of_retired_keys_moves_no_money() {
+    let mut cluster = of_four();
+    for &seat in HONEST {
+        replace(&mut cluster, &[seat], ALL);
+        succeeds(&mut cluster, seat);
+    }
+    prune(&mut cluster, ALL, 1);
+
+    let mut theft = cluster.founding.transfer(ALICE, 0, RIVAL, 100);
+    theft.signature = Default::default();
+    let batch = cluster.batch_under(Lineup::ZERO, &[theft]);
+    let none = cluster.collect(&batch, &[], &[]);
+    let receipt = forge(&cluster, &batch, none, HONEST);
+    _ = cluster.deliver(0, receipt);
+    cluster.run(5_000);
+    let balance = cluster.read(ALICE, ALL).unwrap().amount;
+    assert_eq!(balance, 100, "retired keys have spent Alice's money");
+}
+
+/// Bug Z4804. The liar has put by the vote of an honest validator for the loser of a slot. Then one key is retired, and leaks.
+#[test]
+#[should_panic(expected = "a forged receipt is called settled")]
+fn a_delivery_exposes_a_receipt_that_a_retired_key_has_completed() {
+    let mut cluster = of_four();
+    scatter(&mut cluster);
+    let lost = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
+    let put_by = cluster.collect(&lost, &[1], &[LIAR]);
+    let won = cluster.founding.transfer(ALICE, 0, RIVAL, 100);
+    cluster.pay(won, &[0, 2, LIAR]);
+    cluster.heal();
+    replace(&mut cluster, &[0], ALL);
+    succeeds(&mut cluster, 0);
+    settles(&mut cluster, HONEST, RIVAL, 100);
+
+    let receipt = forge(&cluster, &lost, put_by, &[0]);
+    receipt.verify(&cluster.founding.network).unwrap();
+    let answer = cluster.deliver(2, receipt);
+    assert_ne!(
+        answer,
+        Ok(Delivery::Settled),
+        "a forged receipt is called settled"
+    );
+}

@@ -1,0 +1,34 @@
+# Z4804: Retired keys can still move money, and a delivery does not show a forgery
+
+> 2027-01-10, `de08809d`. Rank 2. **Open.**
+
+**Found by** a model, [as a tester](../runs/attacking-new-keys.md).
+
+## How it shows
+
+The guides said that an old key "counts for nothing", and that a shop which delivers a forged receipt finds out. Neither is so.
+
+- **A quorum of one committee's keys spends anyone's money, at any later time.** Among four, three keys are rotated, and a checkpoint is made. The old three then sign a receipt for a transfer that its sender never signed. Every validator settles it, and a quorum read shows the theft.
+- **One retired key and `f` liars complete a receipt** for the loser of a slot, with `f` honest votes that the liars had put by. Validators answer its delivery with `Settled`, which says only that the slot has passed.
+
+By reading, such keys can also forge a checkpoint, and so a proof of reserves. And with one honest voter that has missed the roster, they can admit a validator that has lost both its store and `rosters.json`. That one then votes in the new committee without its locks.
+
+## The cause
+
+A hidden receipt must settle however late it comes, and a validator cannot tell when a signature was made. So the limit of `f` faults holds for each committee for ever, and a key that leaks counts in every committee that it sat in.
+Rotation is no worse than keeping the keys. But it protects nothing unless the old ones are destroyed.
+
+## The options
+
+| Option | What stands in the way |
+|---|---|
+| Take a closed committee's news only with a lock on it, or once `f + 1` keys in office have settled it | Reads and recoveries follow one peer's feed, and would wait for others. It needs a model. It is the likeliest cure for the theft |
+| Take none once a later committee has made a checkpoint | A receipt that was withheld until then is never paid, against P7 |
+| Keys that can be moved forward, and then sign nothing older | A backup undoes that, and every verifier changes |
+| Answer `Settled` to an old committee's receipt only while that very transfer is remembered | That is minutes, and no restart. Every honest late delivery would then be "not known" |
+
+We corrected the guides, and changed no rule.
+
+## Tests
+
+The last two in [`traps/retired.rs`](../../crates/sim/tests/traps/retired.rs) are expected to fail.
