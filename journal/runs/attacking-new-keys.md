@@ -34,6 +34,8 @@ Seven validators had anchors in one PostgreSQL 15, and shared a vault. Each had 
 
 There were 1,006 receipts, for as many slots, from all seven committees. A fifth were verified again afterwards. The payee's balance rose by just their sum, and `audit` found the supply. That indexer was complete, and so was a new one that had the vault. A short receipt from committee 0 still verified.
 
+With the fixes, the same run gave 966 receipts and the same results, but that the stopped successor claimed again, and voted 11 s after it was woken. A proof of reserves from the last committee verified, and a folder with only the genesis was told to fetch the rosters.
+
 **Once every key has changed, a folder that has only the genesis reaches no validator.** `roster fetch`, `audit`, a direct wallet and a new indexer then fail or wait, though the folder's gateways have the chain. Wallets that use gateways follow. The first two now say to get the newest folder.
 By reading, a gateway lists a retired validator's short key only until its restart, so a verifier that never saved that key cannot judge the short receipts that need it.
 
@@ -47,7 +49,7 @@ By reading, a gateway lists a retired validator's short key only until its resta
 - **U31.** A commitment that was cast before a revoking is still signed on request, which gives liars no more than they could have put by.
 - **The stamp.** We found no form of restore beyond those that [U3](../bugs/U3-anchor-and-disk-go-back-together.md) lists. A new key has a row of its own.
 
-**Not tried:** a liar among real processes, a shop or a browser across a change, the Python and TypeScript SDKs on real processes, and a snapshot of a real process.
+**Not tried:** a liar among real processes, a proof of reserves from before a change, a shop or a browser across a change, the Python and TypeScript SDKs on real processes, and a snapshot of a real process.
 
 ## The 21 s at full size
 
