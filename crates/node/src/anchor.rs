@@ -151,8 +151,8 @@ impl Line {
                 Step::Left => return Err(Problem::Left.into()),
                 // If it exited, whatever restarts it would have it try again, and win when the other next restarts.
                 Step::Yield => {
-                    tracing::error!("{}", Trouble::Twin);
                     self.report(Some(Trouble::Twin));
+                    tracing::error!("{}", Trouble::Twin);
                     loop {
                         std::thread::park();
                     }

@@ -520,7 +520,7 @@ async fn an_enrolment_beside_a_copy_waits_until_its_operator_has_ended_that() {
 async fn of_two_processes_on_two_primaries_the_first_gives_way() {
     let (mut cluster, postgres) = anchored().await;
     let second = postgres.standby();
-    second.sql("SELECT pg_promote()");
+    second.promote();
     cluster.signal(0, Signal::STOP);
     let _ports = cluster.copy_to_twin();
     cluster.signal(0, Signal::CONT);

@@ -443,6 +443,9 @@ async fn on_a_real_network_only_a_witness_in_memory_spares_a_restart_its_doubt()
         for phase in ["joining", if is_in_memory { "joining" } else { "doubting" }] {
             cluster.start(0, "");
             cluster.is_unready_for(0, phase).await;
+            // Until it has logged this start, the word of `init` stands, and the next start is a first one too.
+            let has_logged = async || cluster.metric(0, "sync_seconds_count").await > 0.0;
+            eventually("a sync", async || has_logged().await.then_some(())).await;
             cluster.kill(&[0]);
         }
     }

@@ -6,7 +6,7 @@ use std::{
     fs,
     os::unix::{fs::chown, process::CommandExt as _},
     path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
+    process::{Child, Command, Output, Stdio},
     time::{Duration, Instant},
 };
 use tempfile::TempDir;
@@ -63,6 +63,11 @@ impl Postgres {
         ));
         standby.start("");
         standby
+    }
+
+    /// Not by `pg_promote()`: that statement's snapshot can hold up the replay that it waits for, until it is cancelled.
+    pub fn promote(&self) {
+        self.run("pg_ctl promote -D data");
     }
 
     /// A pooler that gives each transaction whichever of its two connections is free.
@@ -123,7 +128,7 @@ impl Postgres {
     fn serve(&mut self, line: &str) {
         self.server = Some(self.command(line).stderr(Stdio::null()).spawn().unwrap());
         let started = Instant::now();
-        while self.try_sql("SELECT").is_none() {
+        while self.try_sql("SELECT").is_err() {
             assert!(started.elapsed() < Duration::from_secs(90), "{line}");
             std::thread::sleep(Duration::from_millis(20));
         }
@@ -137,10 +142,13 @@ impl Postgres {
         }
     }
 
-    fn try_sql(&self, statements: &str) -> Option<String> {
+    fn try_sql(&self, statements: &str) -> Result<String, Output> {
         let mut psql = self.command(&format!("psql -XAt {}", self.url()));
         let output = psql.args(["-c", statements]).output().unwrap();
-        (output.status.success()).then(|| String::from_utf8(output.stdout).unwrap())
+        if !output.status.success() {
+            return Err(output);
+        }
+        Ok(String::from_utf8(output.stdout).unwrap())
     }
 
     pub fn sql(&self, statements: &str) -> String {

@@ -38,7 +38,7 @@ impl Hosts {
         self.0.kill();
         self.0.run("touch data/standby.signal");
         self.0.start("");
-        self.1.sql("SELECT pg_promote()");
+        self.1.promote();
     }
 }
 
