@@ -74,9 +74,11 @@ export class Offline {
       if (earlier) return this.#handOver(earlier, shop);
       if (Date.now() >= expires * 1000) throw new LanternError("expired");
 
-      const transfer = { ...order, sequence: await this.#slotFor(BigInt(order.amount), notPaidBefore) };
-      // Another call may just have paid this very order, in the slot before.
+      const slot = this.#slotFor(BigInt(order.amount), notPaidBefore);
+      await Promise.allSettled([slot]);
+      // Another call may just have signed this very order, which bars that slot, or paid it in the slot before.
       if (await this.#earlier(order)) continue;
+      const transfer = { ...order, sequence: await slot };
       const till = { unaskedUntil: 0, ...(expires < Infinity && { expires }), ...(shop && { shop }) };
       if (await this.#outbox.claim(transfer, { madeAt: Date.now(), till: { ...till, again: false } }))
         return transfer;

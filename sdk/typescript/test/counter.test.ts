@@ -169,6 +169,21 @@ test("an order that is paid while it is being signed offline is not signed again
   assert.equal(parseTransferCode(code).transfer.sequence, 0);
 });
 
+test("an order that two calls sign offline at once gets one code, and no refusal (Z4721)", async (t) => {
+  const { store, client, payment, online, offline } = await counter(t);
+  await online.refresh({ forOffline: true });
+  let first: string | undefined;
+  const overtaken: Store = {
+    create: (...all) => store.create(...all),
+    read: (...all) => store.read(...all),
+    async list(folder) {
+      if (folder.endsWith("/reads")) first = await offline().signOffline(payment);
+      return store.list(folder);
+    },
+  };
+  assert.equal(await new Wallet(client, alice, overtaken).signOffline(payment), first);
+});
+
 test("no order is signed offline that a closed lane may have paid (Z664)", async (t) => {
   const { store, client } = await counter(t);
   const outbox = new Outbox(store, network.id, alice.address);

@@ -25,6 +25,24 @@ async function pruned(t: TestContext) {
   return { ledger, url };
 }
 
+// It must sign within its timeout, so it does not share the thread with the tests below.
+test("a wallet's calls end by the timeout, and say truly whether the payment is signed", async (t) => {
+  const ledger = new Ledger();
+  ledger.stalled = true;
+  const slow = await gateway(t, ledger, (answer, path) =>
+    sleep(path === "/v1/reads/lane" ? 1500 : 0).then(() => answer),
+  );
+  const wallet = open(t, [slow], { timeoutMs: 9000 });
+  const calls = [wallet.pay(order(1)), wallet.pay(order(2)), wallet.pay(order(1))];
+  const ended = Promise.all(calls.map((call) => call.catch(({ code }) => code)));
+  const codes = await Promise.race([ended, sleep(11_500, t.signal)]);
+  assert.ok(codes, "they outlasted the timeout");
+
+  const signed = (await wallet.history()).map(({ transfer }) => transfer.amount);
+  assert.deepEqual([signed, codes[0], codes[2]], [["1"], "pending", "pending"]);
+  assert.ok(["unreachable", "blocked"].includes(codes[1]));
+});
+
 describe("a wallet's calls", { concurrency: true }, () => {
   test("may have more time than a timer can count (Z2125)", async (t) => {
     for (const timeoutMs of [2 ** 31, Number.MAX_SAFE_INTEGER, Infinity]) {
@@ -32,23 +50,6 @@ describe("a wallet's calls", { concurrency: true }, () => {
       await open(t, [url], { timeoutMs, indexers: [await indexer(t, ledger)] }).pay(order(4));
       assert.deepEqual(amounts(ledger), [1, 2, 3, 4]);
     }
-  });
-
-  test("end by the timeout, and say truly whether the payment is signed", async (t) => {
-    const ledger = new Ledger();
-    ledger.stalled = true;
-    const slow = await gateway(t, ledger, (answer, path) =>
-      sleep(path === "/v1/reads/lane" ? 1500 : 0).then(() => answer),
-    );
-    const wallet = open(t, [slow], { timeoutMs: 9000 });
-    const calls = [wallet.pay(order(1)), wallet.pay(order(2)), wallet.pay(order(1))];
-    const ended = Promise.all(calls.map((call) => call.catch(({ code }) => code)));
-    const codes = await Promise.race([ended, sleep(11_500, t.signal)]);
-    assert.ok(codes, "they outlasted the timeout");
-
-    const signed = (await wallet.history()).map(({ transfer }) => transfer.amount);
-    assert.deepEqual([signed, codes[0], codes[2]], [["1"], "pending", "pending"]);
-    assert.ok(["unreachable", "blocked"].includes(codes[1]));
   });
 
   test("leave a new wallet time to pay behind seven silent gateways", async (t) => {
