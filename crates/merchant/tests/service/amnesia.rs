@@ -62,8 +62,9 @@ async fn a_forgotten_cancellation_holds() {
     let old = shop.withdraw("old", 2_000).await;
     let backup = shop.back_up().await;
     let new = shop.withdraw("new", 2_000).await;
+    shop.once(&new, "status", "awaiting_funds").await;
     for path in [&old, &new] {
-        shop.cancel(path).await;
+        shop.hold(path).await;
     }
 
     shop.stop().await;

@@ -121,6 +121,25 @@ impl Shop {
         assert_eq!(answer["code"], "cancelling", "{answer}");
         self.is_holding.store(true, Relaxed);
     }
+
+    /// Keeps any call-off from being signed until an instance stops.
+    pub fn hold_on(&self) {
+        self.committee.defers_reads.send_replace(true);
+        self.is_holding.store(true, Relaxed);
+    }
+
+    /// Repeats the request "large". Had the send log forgotten its cancellation, nothing would bring that back.
+    async fn assert_request_stays_cancelled(&self) {
+        let request = json!({"recipient": key(8).address(), "amount": "2000"});
+        let payout = self.insist("/v1/payouts", "large", request).await;
+        let statuses = ["cancelling", "cancelled"];
+        assert!(
+            statuses.iter().any(|it| payout["status"] == *it),
+            "{payout}"
+        );
+        self.insist("/v1/treasury/resume", "k", json!({})).await;
+        self.once(&path_of(&payout), "status", "cancelled").await;
+    }
 }
 
 #[tokio::test]
@@ -312,13 +331,12 @@ async fn a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too() {
 async fn a_request_that_a_snapshot_forgot_is_still_cancelled() {
     let mut shop = Shop::funded(1_000).await;
     let snapshot = shop.snapshot().await;
-    shop.cancel(&shop.withdraw("large", 2_000).await).await;
+    let path = shop.withdraw("large", 2_000).await;
+    shop.once(&path, "status", "awaiting_funds").await;
+    shop.hold(&path).await;
     shop.roll_back(snapshot).await;
     shop.start().await;
-    let request = json!({"recipient": key(8).address(), "amount": "2000"});
-    let payout = shop.insist("/v1/payouts", "large", request).await;
-    assert_ne!(payout["status"], "unsigned", "it was opened anew");
-    assert_eq!(payout["status"], "cancelled");
+    shop.assert_request_stays_cancelled().await;
 }
 
 /// The machine is exactly as if that payout had never been asked for (Z50).
@@ -328,13 +346,12 @@ async fn a_request_that_a_snapshot_forgot_is_still_cancelled_after_a_reboot() {
         return;
     };
     let snapshot = shop.snapshot().await;
-    shop.cancel(&shop.withdraw("large", 2_000).await).await;
+    let path = shop.withdraw("large", 2_000).await;
+    shop.once(&path, "status", "awaiting_funds").await;
+    shop.hold(&path).await;
     shop.roll_back(snapshot).await;
     shop.reboot().await;
-    let request = json!({"recipient": key(8).address(), "amount": "2000"});
-    let payout = shop.insist("/v1/payouts", "large", request).await;
-    assert_ne!(payout["status"], "unsigned", "it was opened anew");
-    assert_eq!(payout["status"], "cancelled");
+    shop.assert_request_stays_cancelled().await;
 }
 
 /// The same snapshot is restored twice, and the first start after each ends before it has opened the books.

@@ -293,7 +293,7 @@ async fn a_table_that_goes_back_stops_everything_until_its_rows_are_back_or_the_
 
     let backup = shop.back_up().await;
     shop.in_table(KEEP).await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.in_table(PUT_BACK).await;
     shop.assert_refuses(&path).await;
     shop.stop().await;
@@ -335,7 +335,7 @@ async fn old_rows_may_be_deleted_and_books_that_need_them_halt() {
         return;
     };
     let backup = shop.back_up().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.invoice(900).await;
     shop.in_table("DELETE FROM lantern_send_log WHERE position < (SELECT max(position) FROM lantern_send_log)").await;
     shop.restart().await;

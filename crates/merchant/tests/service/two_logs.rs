@@ -107,11 +107,11 @@ async fn cancel_a_beaten_payout(is_signed_in_backup: bool) {
         shop.beat(1);
         shop.start_as("b").await;
         shop.once(&path, "status", "awaiting_funds").await;
-        shop.cancel(&path).await;
+        shop.hold(&path).await;
 
         shop.replay(backup, order).await;
         shop.assert_nothing_waits().await;
-        assert_eq!(shop.get(&path).await["status"], "cancelled");
+        shop.once(&path, "status", "cancelled").await;
     }
 }
 
@@ -328,15 +328,19 @@ async fn an_instance_that_no_other_ever_saw_is_waited_for() {
 #[tokio::test]
 async fn what_one_instance_has_shown_of_a_write_that_crashed_in_another_holds() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    // So neither instance signs the call-off.
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
     let backup = shop.back_up().await;
     shop.linger().await;
-    shop.cancel(&path).await;
+    shop.hold(&path).await;
     shop.stop().await;
     shop.tear_last_entry();
     shop.start_as("b").await;
-    shop.once(&path, "status", "cancelled").await;
+    shop.once(&path, "status", "cancelling").await;
 
     shop.replay(backup, ["a", "b"]).await;
+    shop.treasury_once("halted").await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.assert_nothing_waits().await;
 }
 
@@ -348,10 +352,13 @@ async fn a_running_instance_logs_the_last_write_of_another_before_it_shows_it() 
     let first = shop.config.public_url.clone();
     shop.start_as("b").await;
     shop.linger().await;
-    let second = std::mem::replace(&mut shop.config.public_url, first);
-    shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
-    shop.config.public_url = second;
-    assert_eq!(shop.get(&path).await["status"], "cancelled");
+    shop.hold_on();
+    // The first takes seconds to answer, in which the second would write.
+    let cancel = format!("{path}/cancel");
+    tokio::select! {
+        answer = shop.insist_at(&first, &cancel, "k", json!({})) => panic!("{answer}"),
+        _ = shop.once(&path, "status", "cancelling") => {}
+    }
     shop.stop().await;
     shop.tear_last_entry();
 
