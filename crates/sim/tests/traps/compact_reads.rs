@@ -255,19 +255,30 @@ fn read_a_busy_shop(proof_bytes: usize, lie: Option<Kind>) -> Vec<(Query, Compac
     panic!("the reads have not ended");
 }
 
-#[test]
-fn a_proposal_gives_a_busy_shop_as_short_a_proof_as_a_quiet_account() {
+fn assert_a_proposal_shortens_proofs(lie: Option<Kind>) {
     let lengths = |proofs: Vec<(Query, CompactProof)>| {
         Vec::from_iter(proofs.into_iter().map(|(_, proof)| proof.0.len()))
     };
     let five_under_one_root = 6 + 5 * 67 + 9 * (1 + 4);
-    let long = lengths(read_a_busy_shop(usize::MAX, None));
+    let long = lengths(read_a_busy_shop(usize::MAX, lie));
     assert!(long.iter().any(|it| *it > five_under_one_root));
-    let short = lengths(read_a_busy_shop(0, None));
+    let short = lengths(read_a_busy_shop(0, lie));
     assert!(
         short.iter().all(|it| *it <= five_under_one_root),
-        "{short:?}"
+        "the proofs are long: {short:?}"
     );
+}
+
+#[test]
+fn a_proposal_gives_a_busy_shop_as_short_a_proof_as_a_quiet_account() {
+    assert_a_proposal_shortens_proofs(None);
+}
+
+/// Bug Z4720.
+#[test]
+#[should_panic(expected = "the proofs are long")]
+fn a_proposal_shortens_proofs_beside_a_liar_that_answers_at_once() {
+    assert_a_proposal_shortens_proofs(Some(Kind::LiesInReads));
 }
 
 /// It is among the first quorum, so nothing is worth proposing, and the proofs are long.
