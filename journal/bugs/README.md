@@ -934,6 +934,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4332](Z4332-a-wiped-indexer-is-slow-to-refill.md) | 3 | A wiped indexer takes two minutes to copy 135,000 transfers | Open |
 | [Z4333](Z4333-payout-requests-wait-out-lossy-links.md) | 3 | Requests for payouts went unanswered while links lost packets | Open |
 | [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Fixed in version 2 |
+| [Z4720](Z4720-a-prompt-liar-keeps-proofs-long.md) | 3 | One liar that answers at once keeps the proofs of reads long | Open |
+| [Z4721](Z4721-one-order-signed-offline-twice-at-once.md) | 2 | Of two calls that signed one order offline, one could be refused | Fixed |
 | [Z4500](Z4500-late-polls-read-the-disk.md) | 2 | Late polls of the feed read the disk, and merchants fell 15 s behind | Fixed |
 | [Z4600](Z4600-a-retired-key-and-f-liars-prove-a-balance.md) | 2 | A retired key and `f` liars prove any balance to a reader that missed the roster | Fixed |
 | [Z4800](Z4800-a-snapshot-keeps-its-claim.md) | 1 | A snapshot from a recovery joins the life that its original voted in | Fixed |
