@@ -308,6 +308,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../ch
 | [Reading the lineups' code](runs/reading-the-lineups-code.md) | A second reader's four finds in version 2, and a verdict on each departure from the design. |
 | [Reviewing the speed work](runs/reviewing-the-speed-work.md) | A second reader's verdict on the signature kernel, the rules' changes and compact reads. |
 | [Besieging checkpoints](runs/besieging-checkpoints.md) | A tester's five finds in small proofs and parcels, and what held of private snapshots and beside 0.2.0. |
+| [Upgrading from 0.2.0](runs/upgrading-from-0.2.0.md) | An operator's rehearsals, old programs and old formats against 0.3.0, and the packages. |
 | [Attacking new keys](runs/attacking-new-keys.md) | A tester's five finds in changes of keys and in pauses, and what held on real processes with anchors. |
 | [Attacking the rules that came with the keyring](runs/attacking-the-new-rules.md) | A tester's three finds in paying with no read and in pauses, and verdicts on seven proofs. |
 | [Attacking lineups](runs/attacking-lineups.md) | A third reader's nine finds in version 2, and what held on real processes with anchors. |

@@ -2,7 +2,19 @@
 
 > 2027-01-02, `f595b9b`. **Partly fixed.**
 
-**Since [lineups](../decisions/lineups.md), on 2027-01-10.** A reboot of all takes a few round trips, and no wait for clocks. `with_no_anchors_power_cuts_in_quick_succession_leave_time_to_pay` passes. That is the simulator. **The scenario [has not passed](../decisions/the-switch.md#runs) on real processes.** Its liar never reboots, and those that doubt need its report: it delayed that by its graces, which is mended, and it can still withhold it, which is [U36](U36-a-mass-reboot-beside-a-dark-validator.md).
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** A reboot of all takes a few round trips, and no wait for clocks. `with_no_anchors_power_cuts_in_quick_succession_leave_time_to_pay` passes. That is the simulator. **On real processes, the unchanged scenario passes only sometimes.** All runs were release builds, on a machine whose cores other work kept full, and every promise of safety held.
+
+| Build | The slowest payment, against 30 s | A reboot of all nine | Of validators 0 to 3 |
+|---|---|---|---|
+| `831411b7` | 20.8 s: passed | 2 to 4 s four times, and 5 to 7 s once | 3 s, twice |
+| `831411b7` | **44.2 s: failed,** for 11,924 payments | 3 to 5 s four times, and **12 s** once | 5 s, and **12 s** |
+
+With more than `f` rebooted, those that doubt need a report from every peer, and so from the liar, which never reboots. In the failed run, the 12 s from second 90 ended just as four validators were cut again, so nobody was paid from 88 to 111.
+
+**Why those two took 12 s was not found.** The liar stalls for 1 to 4 s at a time. But 12 s is also an ordinary reboot plus one grace of 8 s, which a voter [skips](../../crates/validator-rules/src/lives/lodging.rs) only within 3 s of holding more than `f` claims at once. A claim that comes later, as after a stall, would get its whole grace.
+To skip it until a quorum is seen to vote again might mend that. It was not tried, since no such change can make the scenario sure to pass: a liar can withhold its report for ever, which is [U36](U36-a-mass-reboot-beside-a-dark-validator.md), a proved limit. Anchors remove both.
+
+The scenario has another close call. From second 161, two validators that have rebooted wait for two others with full disks, and vote only at about 182.
 
 The rest of this page is from before lineups.
 
