@@ -15,4 +15,4 @@ If it reaches nobody it goes ahead, and the validator may then wait.
 
 ## Tests
 
-`an_enrolment_during_an_upgrade_bars_an_old_key_file` and `an_established_enrolment_reboots_beside_an_older_peer_and_a_dark_one`, in `traps/tenures.rs`, the model, and three planted bugs. A unit test covers the count behind the command's refusal.
+`an_enrolment_during_an_upgrade_bars_an_old_key_file` and `an_established_enrolment_reboots_beside_an_older_peer_and_a_dark_one`, in `traps/tenures.rs`, the model, and three planted bugs. The command's refusal and its unit test went once no supported release was that old.

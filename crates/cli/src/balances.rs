@@ -1,10 +1,6 @@
 //! `lantern balances`: a quorum read of every account in a file, verified here.
 
-use crate::{
-    options::{ClientOptions, cannot_read},
-    output::Output,
-    prose,
-};
+use crate::{files::cannot_read, options::ClientOptions, output::Output, prose};
 use anyhow::{Context as _, Result};
 use lantern_table::read_addresses;
 use serde_json::json;

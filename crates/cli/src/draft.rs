@@ -1,10 +1,6 @@
 //! `lantern draft`: prepares a transfer for `lantern sign`. It needs the network, and no key.
 
-use crate::{
-    options::{ClientOptions, write_json},
-    output::Output,
-    sign::describe,
-};
+use crate::{files::write_json, options::ClientOptions, output::Output, sign::describe};
 use anyhow::Result;
 use lantern_client::{Payment, parse_typed_amount};
 use lantern_protocol::{Address, Reference};

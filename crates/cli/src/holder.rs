@@ -1,9 +1,8 @@
 //! `lantern holder`: an account for which several people must sign, on machines with no network.
 
 use crate::{
-    options::{
-        FolderOptions, WalletOptions, choose_passphrase, create_json, read_json, write_json,
-    },
+    files::{create_json, read_json, write_json},
+    options::{FolderOptions, WalletOptions, choose_passphrase},
     output::Output,
     sign::{confirm, describe, save_signed},
 };

@@ -1,16 +1,15 @@
 //! `lantern wallet hsm`: makes a wallet for a key that stays in an HSM.
 
 use crate::{
-    options::{HSM, RESTORED, WalletOptions, create_folder, create_json},
+    files::{create_folder, create_json},
+    options::{HSM, RESTORED, WalletOptions},
     output::Output,
 };
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use lantern_client::{KeyFile, OutsideSigner as _};
 use lantern_pkcs11::{Hsm, Place};
 use serde_json::json;
-use std::{
-    fs, os::unix::fs::PermissionsExt as _, path::PathBuf, sync::mpsc, thread, time::Duration,
-};
+use std::{fs, os::unix::fs::PermissionsExt as _, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,22 +53,4 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         ),
     );
     Ok(())
-}
-
-/// Makes a `call` to an HSM, whose library may never return.
-pub fn within<T: Send + 'static>(
-    time: Duration,
-    call: impl FnOnce() -> T + Send + 'static,
-) -> Result<T> {
-    let (answer, answers) = mpsc::channel();
-    thread::Builder::new().spawn(move || _ = answer.send(call()))?;
-    (answers.recv_timeout(time).ok()).context("the HSM has not answered in time")
-}
-
-/// Bug Z1824.
-#[test]
-fn a_call_that_hangs_ends_on_time() {
-    let (_held, never) = mpsc::channel::<()>();
-    assert!(within(Duration::from_millis(10), move || never.recv()).is_err());
-    assert_eq!(within(Duration::from_secs(600), || 7).unwrap(), 7);
 }

@@ -3,7 +3,7 @@
 //! Whoever supplies the genesis chooses the validators, and so could forge any receipt. The gateway is therefore not
 //! believed: its genesis must hash to an id that the user got elsewhere.
 
-use crate::{options::create_folder, output::Output};
+use crate::{files::create_folder, output::Output};
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::Client;
 use lantern_net::{NetworkFolder, Peers};

@@ -7,7 +7,7 @@ pub mod processes;
 mod reach;
 mod shop;
 
-use crate::{options::write_json, output::Output, prose};
+use crate::{files::write_json, output::Output, prose};
 use anyhow::{Context as _, Result};
 use folder::Folder;
 use lantern_client::{Client, KeyFile, Payment, Wallet};

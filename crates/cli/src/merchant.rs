@@ -3,8 +3,9 @@
 mod past;
 
 use crate::{
+    files::cannot_write,
     history::opening_balance,
-    options::{FolderOptions, cannot_write, unlock, with_tokens},
+    options::{FolderOptions, unlock, with_tokens},
     output::Output,
 };
 use anyhow::{Context as _, Result, ensure};

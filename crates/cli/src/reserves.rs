@@ -2,7 +2,8 @@
 
 use crate::{
     audit::{self, Fetched},
-    options::{FolderOptions, HSM, WalletOptions, cannot_read, cannot_write, read_json},
+    files::{cannot_read, cannot_write, read_json},
+    options::{FolderOptions, HSM, WalletOptions},
     output::{Incomplete, Output},
     prose,
     roster::survey::Survey,

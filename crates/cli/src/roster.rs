@@ -6,7 +6,8 @@ mod status;
 pub mod survey;
 
 use crate::{
-    options::{FolderOptions, read_json, write_json},
+    files::{read_json, write_json},
+    options::FolderOptions,
     output::Output,
     validator,
 };

@@ -1,7 +1,8 @@
 //! `lantern short-keys`: saves the keys with which short receipts verify offline.
 
 use crate::{
-    options::{ClientOptions, read_json, write_json},
+    files::{read_json, write_json},
+    options::ClientOptions,
     output::Output,
 };
 use anyhow::{Context as _, Result};

@@ -1,7 +1,8 @@
 //! `lantern sign`: signs a draft, on a machine that has only the wallet and the genesis.
 
 use crate::{
-    options::{FolderOptions, WalletOptions, check_writable, read_json, write_json},
+    files::{check_writable, read_json, write_json},
+    options::{FolderOptions, WalletOptions},
     output::{Incomplete, Output},
 };
 use anyhow::{Context as _, Result, ensure};

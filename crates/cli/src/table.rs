@@ -2,7 +2,7 @@
 
 pub use lantern_table::{Kind, Money};
 
-use crate::{options::cannot_read, output::Output};
+use crate::{files::cannot_read, output::Output};
 use anyhow::{Context as _, Result};
 use lantern_table::Row;
 use std::{fs::File, path::Path};

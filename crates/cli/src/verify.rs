@@ -62,7 +62,7 @@ fn print_valid(network: &Network, transfer: &Transfer, details: &str, out: Outpu
 
 /// The receipt in the file at `path`, if it is valid. The `client` fetches any rosters that it needs.
 pub async fn read(client: &Client, path: &Path) -> Result<Verified<Receipt>> {
-    let receipt: Receipt = crate::options::read_json(path, "a receipt")?;
+    let receipt: Receipt = crate::files::read_json(path, "a receipt")?;
     (client.verify(receipt).await).map_err(|invalid| refusal(client.network(), invalid))
 }
 

@@ -1,7 +1,8 @@
 //! `lantern wallet`: makes a wallet, or brings one back from its recovery phrase.
 
 use crate::{
-    options::{RESTORED, WalletOptions, cannot_write, choose_passphrase},
+    files::cannot_write,
+    options::{RESTORED, WalletOptions, choose_passphrase},
     output::Output,
 };
 use anyhow::{Context as _, Result, ensure};

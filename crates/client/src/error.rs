@@ -196,7 +196,7 @@ pub enum Error {
     #[error("screening has refused the payment `{0}`; nothing was signed")]
     Refused(String),
     #[error("the screening hook failed, so it let nothing through: {0}")]
-    Screen(crate::ScreenError),
+    Screen(ScreenError),
     #[error("the keyring has {opened} accounts, numbered from 0, so open account {account} first")]
     NotOpened { account: u32, opened: u32 },
     #[error("one keyring holds at most {0} accounts")]
@@ -413,3 +413,6 @@ fn a_wallet_that_is_unsure_says_that_nothing_new_was_signed() {
         assert!(error.to_string().contains("Nothing new was signed"));
     }
 }
+
+/// Why a screening hook gave no answer.
+pub type ScreenError = Box<dyn std::error::Error + Send + Sync>;

@@ -18,7 +18,7 @@ mod turns;
 
 pub use deposits::{Deposit, Deposited, Deposits};
 
-use crate::{Client, Error, KeyFile, Sent, wallet::Branch};
+use crate::{Client, Error, KeyFile, ScreenError, Sent, wallet::Branch};
 use accounts::Accounts;
 use batches::Batches;
 use lantern_protocol::{Receipt, Slot, Transfer};
@@ -26,16 +26,17 @@ use std::{
     collections::HashMap,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 use store::Store;
 use tokio::sync::Semaphore;
 use turns::Turns;
 
+/// The least time between two batches. Each costs a request, and a quorum's signatures to check.
+const PACE: Duration = Duration::from_millis(10);
+
 /// How many requests about single accounts are made at once. An indexer lets one client have so many waiting.
 const ALONE_AT_ONCE: usize = 64;
-
-/// Why a screening hook gave no answer.
-pub type ScreenError = Box<dyn std::error::Error + Send + Sync>;
 
 /// What a [screening hook](Keyring::with_screen) is asked about.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@
 
 mod amount;
 mod client;
+mod column;
 mod error;
 mod keyring;
 mod link;
@@ -21,8 +22,8 @@ pub use client::{
     Client, Counted, History, HistoryPage, Paid, Payments, Rows, SilenceLimited, Skipped, Totals,
     UndecidedList, gateway_rank,
 };
-pub use error::{Error, Hint};
-pub use keyring::{Deposit, Deposited, Deposits, Keyring, ScreenError, Screened};
+pub use error::{Error, Hint, ScreenError};
+pub use keyring::{Deposit, Deposited, Deposits, Keyring, Screened};
 pub use lantern_short as short;
 pub use lantern_wallet_rules::names_nothing;
 pub use lantern_wallet_rules::{Condition, Hold};

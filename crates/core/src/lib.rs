@@ -9,7 +9,7 @@ mod tuning;
 
 pub use claims::LineupMaker;
 pub use limits::{Backoff, BoundedMap, RateLimit, RelayLimit};
-pub use tuning::{OFFER_LASTS, READ_LIFETIME};
+pub use tuning::*;
 
 use lantern_protocol::{Certificate, Millis};
 use lantern_safety::{Duration, Instant, Now, WallTime};

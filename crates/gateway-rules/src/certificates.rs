@@ -3,10 +3,7 @@
 //! It holds locks that only those can release. Without them it would take thousands of final transfers for abandoned, and
 //! refuse their senders' next ones, until it had fetched them from peers that are busy with the same outage.
 
-use super::{
-    context::{Context, RequestId},
-    tuning::peers::LATEST_BATCHES,
-};
+use super::{context::Context, ids::RequestId, tuning::peers::LATEST_BATCHES};
 use lantern_protocol::{Certificate, ValidatorId, wire::Request};
 use std::collections::VecDeque;
 

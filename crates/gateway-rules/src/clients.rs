@@ -10,7 +10,7 @@
 use super::{Client, Failure, tuning::clients as tuning};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
-use lantern_core::RateLimit;
+use lantern_core::{BURST, RateLimit};
 use lantern_protocol::{BASE_DEPTH, Millis, api::Code};
 use lantern_safety::{Duration, Instant};
 
@@ -108,7 +108,7 @@ impl Clients {
     pub fn is_in_debt(&self, now: Instant, client: Client) -> bool {
         self.quotas
             .get(&client)
-            .is_some_and(|quota| quota.waste.debt(now) > tuning::BURST.0 * tuning::WASTE_PER_MILLI)
+            .is_some_and(|quota| quota.waste.debt(now) > BURST.0 * tuning::WASTE_PER_MILLI)
     }
 
     /// One of the client's transfers has entered the pool.
@@ -181,7 +181,7 @@ impl Clients {
     /// Whether the owner may move one more sender to its own line. If so, that is counted.
     pub fn may_take_over(&mut self, now: Instant, owner: Owner) -> bool {
         let takeovers = &mut self.quotas.entry(owner.client).or_default().takeovers;
-        let is_allowed = takeovers.allows(now, tuning::BURST);
+        let is_allowed = takeovers.allows(now, BURST);
         if is_allowed {
             let per_second = (tuning::TAKEOVERS_PER_SECOND * owner.weight()) as u64;
             takeovers.charge(now, 1_000_000u64.div_ceil(per_second));
@@ -192,7 +192,7 @@ impl Clients {
     /// Charges the client the `cost` of a call, unless that would exceed its rate.
     pub fn charge(&mut self, now: Instant, client: Client, cost: u64) -> Result<(), Failure> {
         let quota = self.quotas.entry(client).or_default();
-        if quota.calls.debt(now) + cost > tuning::BURST.0 * tuning::CALL_COST_PER_MILLI {
+        if quota.calls.debt(now) + cost > BURST.0 * tuning::CALL_COST_PER_MILLI {
             return Err(Code::Overloaded.into());
         }
 

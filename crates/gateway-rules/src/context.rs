@@ -1,8 +1,9 @@
 //! What every part of the gateway shares: the time, the peers, the clients and the queue of effects.
 
 use super::{
-    Effect, Failure, Meter, Quorum, Response, Settings, Ticket, clients::Clients, lineups::Lineups,
-    overload::Overload, owed::Owed, peers::Peers, rests::Rests, siblings::Siblings,
+    Effect, Failure, Meter, Quorum, Response, Settings, Ticket, clients::Clients, ids::RequestId,
+    lineups::Lineups, overload::Overload, owed::Owed, peers::Peers, rests::Rests,
+    siblings::Siblings,
 };
 use crate::Time;
 use lantern_protocol::{
@@ -11,9 +12,6 @@ use lantern_protocol::{
 };
 use lantern_safety::{Duration, Instant, WallTime};
 use std::{collections::VecDeque, sync::Arc};
-
-/// The number of a [`RequestFrame`].
-pub type RequestId = u64;
 
 pub struct Context {
     pub network: Arc<Network>,
@@ -174,20 +172,6 @@ impl Context {
                 slots: vec![slot],
                 failure: failure.clone(),
             }),
-        }
-    }
-
-    /// Asks every validator for its status, if that is due.
-    pub fn poll_status(&mut self) {
-        if self.now >= self.peers.next_poll() {
-            let id = self.ask_all(Request::Status);
-            self.peers
-                .polled(self.now, id, self.siblings.is_backlog(self.now));
-            crate::lineups::poll(self);
-            // No batch or read of ours need wait for these, so nothing else would bring this about.
-            let mut needy = self.peers.stranded(self.now);
-            needy.extend(self.peers.rejoining(self.now));
-            crate::relay::offer(self, needy);
         }
     }
 }

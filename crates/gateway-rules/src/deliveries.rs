@@ -5,7 +5,7 @@
 //! addresses are cheap. So all deliveries share one rate, and clients share that by the byte (self-clocked fair
 //! queueing): a short receipt from a quiet client goes next, however many long ones wait.
 
-use super::{Client, context::RequestId, tuning::deliveries as tuning};
+use super::{Client, ids::RequestId, tuning::deliveries as tuning};
 use lantern_core::RateLimit;
 use lantern_safety::Instant;
 use std::collections::{BTreeMap, BTreeSet};

@@ -30,7 +30,7 @@
 //!   they must cast useful votes, ahead of an honest validator's. Even then the span stops at [`tuning::LONGEST_SPAN`].
 
 use super::{context::Context, pace::Pace, queue::Queue, share::Share, tuning::flow as tuning};
-use lantern_core::RateLimit;
+use lantern_core::{FAR_ROUND_TRIP, RateLimit};
 use lantern_safety::{Duration, Instant};
 use std::collections::VecDeque;
 
@@ -213,7 +213,7 @@ impl Flow {
 
     /// The smoothed time from issuing a batch to its receipts.
     pub fn round_trip(&self) -> Duration {
-        self.round_trip.unwrap_or(tuning::FIRST_ROUND_TRIP)
+        self.round_trip.unwrap_or(FAR_ROUND_TRIP)
     }
 
     /// The size at which a batch leaves at once.

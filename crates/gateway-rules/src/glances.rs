@@ -6,7 +6,8 @@
 
 use super::{
     Response, Ticket,
-    context::{Context, RequestId},
+    context::Context,
+    ids::RequestId,
     lanes,
     tuning::{peers::PROMPT, quorum_calls::ACCOUNT_INFO_REPLIES_NEEDED},
 };

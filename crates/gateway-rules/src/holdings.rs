@@ -3,7 +3,7 @@
 //! That is only a hint. If it is lost, late or mistaken, a transfer is voted on twice, or takes a needless hop.
 
 use super::{
-    siblings::SiblingId,
+    ids::SiblingId,
     tuning::{recent::KEEP_FOR, siblings::MAX_HOLDINGS},
 };
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -1,26 +1,18 @@
 //! What goes into a gateway, and what comes out.
 
 use super::{
-    Cursor, SiblingId, SiblingMessage,
+    Client, Cursor, Failure, SiblingId, SiblingMessage, Ticket,
     tuning::{cost, flow::CALM_INTERVAL, quorum_calls::ACCOUNT_INFO_FANOUT},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Blocked, Certificate, CompactProof, Credits, CreditsQuery, DoubleVote, Equivocation,
-    Inclusion, LaneProof, LaneQuery, ManyProof, ManyQuery, Millis, Query, ReadProof, Receipt,
-    Signed, SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
-    api::{AccountView, Code, Delivered, Glance, LanesView, PaymentEvent, UndecidedQuery},
+    Address, Certificate, CompactProof, Credits, CreditsQuery, DoubleVote, Inclusion, LaneProof,
+    LaneQuery, ManyProof, ManyQuery, Millis, Query, ReadProof, Receipt, Signed, SignedTransfer,
+    Slot, UndecidedPage, ValidatorId, Verified,
+    api::{AccountView, Delivered, Glance, LanesView, PaymentEvent, UndecidedQuery},
     wire::{ReplyFrame, RequestFrame},
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
-
-/// Who is charged for a request. The driver decides what counts as one client.
-pub type Client = u64;
-
-/// Where the results of a request go. Submissions may share a ticket, and then share their bundles.
-/// The highest numbers are kept for siblings.
-pub type Ticket = u64;
 
 /// What an operator may tune.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,7 +181,7 @@ impl Call {
             Self::Deliver(receipt) => {
                 let bytes =
                     borsh::object_length(&**receipt).expect("a receipt's length fits in memory");
-                (bytes as u64 / cost::DELIVERED_BYTES).max(cost::WHOLE_COMMITTEE)
+                (cost::of_delivering(bytes)).max(cost::WHOLE_COMMITTEE)
             }
         }
     }
@@ -211,48 +203,6 @@ pub enum Response {
     Glance(Glance),
     Undecided(Vec<Signed<UndecidedPage>>),
     Credits(Vec<Signed<Credits>>),
-}
-
-/// Why there is no receipt, or no answer.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Failure {
-    /// The reason.
-    pub code: Code,
-    /// With a conflict: the two signed transfers, if the gateway has both.
-    pub proof: Option<Box<Equivocation>>,
-    /// A validator's hint that an opening is in the way. Siblings do not pass it on, so their messages keep their bytes.
-    #[borsh(skip)]
-    pub blocked: Option<Box<Blocked>>,
-    /// If the slot is settled and nobody has shown its receipt: whether every validator has answered. If not, another may keep
-    /// it. Siblings pass this on as a mark among the slots.
-    #[borsh(skip)]
-    pub has_heard_all: Option<bool>,
-    /// With `pending`: why validators refuse it for now, if that may not be the last word. Siblings do not pass it on.
-    #[borsh(skip)]
-    pub reason: Option<Code>,
-    /// With `overloaded`: how long to stay away, if that is not the usual time.
-    #[borsh(skip)]
-    pub rest: Option<Millis>,
-}
-
-impl From<Code> for Failure {
-    fn from(code: Code) -> Self {
-        Self {
-            code,
-            proof: None,
-            blocked: None,
-            has_heard_all: None,
-            reason: None,
-            rest: None,
-        }
-    }
-}
-
-impl Failure {
-    /// Whether the slot is settled, and only a validator that has not answered could have its receipt.
-    pub fn is_out_of_reach(&self) -> bool {
-        (self.has_heard_all).map_or(self.code == Code::ReceiptExpired, |all| !all)
-    }
 }
 
 /// Something for the driver to do.

@@ -17,10 +17,12 @@ mod context;
 mod cursor;
 mod deliveries;
 mod evidence;
+mod failure;
 mod feed;
 mod flow;
 mod glances;
 mod holdings;
+mod ids;
 mod interface;
 mod lanes;
 mod lineups;
@@ -42,6 +44,7 @@ mod rosters;
 mod round;
 mod seen;
 mod share;
+mod sibling_message;
 mod siblings;
 mod submit;
 mod tally;
@@ -51,12 +54,14 @@ mod vouching;
 
 pub use clients::Checking;
 pub use cursor::Cursor;
+pub use failure::Failure;
 pub use holdings::Holding;
-pub use interface::{Call, Client, Effect, Failure, Input, Response, Settings, Ticket};
+pub use ids::{Client, SiblingId, Ticket};
+pub use interface::{Call, Effect, Input, Response, Settings};
 pub use lantern_core::Time;
 pub use meter::{Meter, Quorum};
 pub use rosters::RosterFollower;
-pub use siblings::{SiblingId, SiblingMessage};
+pub use sibling_message::SiblingMessage;
 
 use clients::Owner;
 use context::Context;
@@ -208,7 +213,7 @@ impl Gateway {
         let before = context.lineups.current().committee();
         network.follow(rosters);
         if context.lineups.follow(rosters) {
-            lineups::poll(context);
+            poll_claims(context);
         }
         if context.lineups.current().committee() == before {
             return;
@@ -255,7 +260,7 @@ impl Gateway {
         context.advance(now);
         context.quorums.clear();
 
-        context.poll_status();
+        poll_status(context);
         let is_busy = context.siblings.is_busy(context.now) && context.peers.has_quorum();
         context.overload.tick(context.now, is_busy);
         self.submit.tick(context, &mut self.reads);
@@ -503,5 +508,27 @@ fn submitter(context: &Context, client: Client, ticket: Ticket) -> Submitter {
         ticket,
         since: context.now,
         arrived: context.now,
+    }
+}
+
+/// Asks every validator for its status, if that is due.
+fn poll_status(context: &mut Context) {
+    if context.now >= context.peers.next_poll() {
+        let id = context.ask_all(Request::Status);
+        context
+            .peers
+            .polled(context.now, id, context.siblings.is_backlog(context.now));
+        poll_claims(context);
+        // No batch or read of ours need wait for these, so nothing else would bring this about.
+        let mut needy = context.peers.stranded(context.now);
+        needy.extend(context.peers.rejoining(context.now));
+        relay::offer(context, needy);
+    }
+}
+
+/// Asks every validator for the claims that our lineup lacks.
+fn poll_claims(context: &mut Context) {
+    for (to, question) in context.lineups.questions(context.peers.up()) {
+        context.ask(to, question);
     }
 }

@@ -3,7 +3,6 @@
 //! A validator shows each claim some seconds before it raises a floor to it. So a gateway that asks with every poll is refused only
 //! when it has just started, and that refusal brings the claims too.
 
-use super::context::Context;
 use lantern_core::LineupMaker;
 use lantern_protocol::{
     Lineup, Network, Protocol, Rosters, ValidatorId,
@@ -40,25 +39,28 @@ impl Lineups {
         self.maker.lineup()
     }
 
+    /// What to ask which of the validators that are `up`, for the claims that our lineup lacks.
+    pub fn questions(
+        &mut self,
+        up: impl Iterator<Item = ValidatorId>,
+    ) -> Vec<(Vec<ValidatorId>, Request)> {
+        if !self.is_open {
+            return Vec::new();
+        }
+        let unaware = std::mem::take(&mut self.unaware);
+        let question = |theirs| Request::Claims(self.current().clone(), theirs);
+        let others = (
+            up.filter(|it| !unaware.contains(it)).collect(),
+            question(None),
+        );
+        let each = (unaware.iter()).map(|&it| (vec![it], question(self.maker.claim(it).cloned())));
+        std::iter::once(others).chain(each).collect()
+    }
+
     pub fn hear(&mut self, from: ValidatorId, shown: &ShownClaims) {
         if self.is_open {
             self.maker.learn(&shown.claims);
             self.unaware.extend(shown.wants_own.then_some(from));
         }
-    }
-}
-
-/// Asks every validator for the claims that our lineup lacks.
-pub fn poll(context: &mut Context) {
-    if !context.lineups.is_open {
-        return;
-    }
-    let lineup = context.lineups.current().clone();
-    let unaware = std::mem::take(&mut context.lineups.unaware);
-    let others = context.peers.up().filter(|it| !unaware.contains(it));
-    context.ask(others.collect(), Request::Claims(lineup.clone(), None));
-    for validator in unaware {
-        let theirs = context.lineups.maker.claim(validator).cloned();
-        context.ask(vec![validator], Request::Claims(lineup.clone(), theirs));
     }
 }

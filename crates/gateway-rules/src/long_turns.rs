@@ -14,7 +14,7 @@
 //! In all of this an account's undecided list and its information count as two accounts. Strangers can make the list long,
 //! but not the information, which a wallet must hear before its first payment.
 
-use super::{Client, context::RequestId, tuning::quorum_calls as tuning};
+use super::{Client, ids::RequestId, tuning::quorum_calls as tuning};
 use lantern_protocol::Address;
 use lantern_safety::Instant;
 use std::{

@@ -26,9 +26,11 @@
 use super::{
     Client, Failure, Response, Ticket,
     calls::Calls,
-    context::{Context, RequestId},
-    tuning::{lookups as tuning, peers::PROMPT, quorum_calls::CALLER_TIMEOUT},
+    context::Context,
+    ids::RequestId,
+    tuning::{lookups as tuning, quorum_calls::CALLER_TIMEOUT},
 };
+use lantern_core::PROMPT;
 use lantern_protocol::{
     Lineup, MAX_BATCH, Receipt, SignedTransfer, Slot, ValidatorId,
     api::Code,
@@ -298,7 +300,7 @@ impl Lookups {
                 self.wide_checks = (self.wide_checks + 2).min(tuning::MAX_OPEN);
             }
             let goes_on = result == Err(Code::ReceiptExpired)
-                && context.now < lookup.started + tuning::TRANSFERS_PATIENCE
+                && context.now < lookup.started + tuning::LONGEST_QUEUEING
                 && wanted.askers.len() <= may_linger
                 && silent().any(|it| !context.peers.is_gone(it, context.now));
 

@@ -5,10 +5,11 @@
 //! new while it is behind, and is not soon asked again for what it owes.
 
 use super::{
-    context::RequestId,
+    ids::RequestId,
     peers::Peers,
-    tuning::{lookups::MAX_OVERDUE, peers::PROMPT, quorum_calls::CALLER_TIMEOUT},
+    tuning::{lookups::MAX_OVERDUE, quorum_calls::CALLER_TIMEOUT},
 };
+use lantern_core::PROMPT;
 use lantern_protocol::ValidatorId;
 use lantern_safety::{Duration, Instant};
 use std::collections::BTreeMap;

@@ -4,14 +4,10 @@
 //! long a batch may take, and what the status page shows.
 
 use super::{
-    context::RequestId,
-    tuning::{
-        flow::CALM_INTERVAL,
-        peers as tuning,
-        round::{LIFETIME, are_few},
-    },
+    ids::RequestId,
+    tuning::{JITTER, flow::CALM_INTERVAL, peers as tuning, round::are_few},
 };
-use lantern_core::{MAX_BATCH_AGE, RelayLimit};
+use lantern_core::{MAX_BATCH_AGE, PROMPT, ROUND_LIFETIME, RelayLimit, SILENT_AFTER};
 use lantern_protocol::{
     Network, Position, ValidatorId, Vote,
     api::ValidatorView,
@@ -128,7 +124,7 @@ impl Peers {
         peer.unvoted = None;
         if up {
             peer.connected = now;
-            self.next_poll = self.next_poll.min(now + tuning::FIRST_POLL);
+            self.next_poll = self.next_poll.min(now + JITTER);
         } else {
             peer.disconnected = now;
         }
@@ -186,7 +182,7 @@ impl Peers {
     pub fn is_gone(&self, validator: ValidatorId, now: Instant) -> bool {
         let peer = self.peer(validator);
         peer.heard
-            .map_or(peer.down, |heard| now >= heard + LIFETIME)
+            .map_or(peer.down, |heard| now >= heard + ROUND_LIFETIME)
     }
 
     pub fn is_heard(&self, validator: ValidatorId, now: Instant) -> bool {
@@ -245,7 +241,7 @@ impl Peers {
 
     pub fn helpers(&self, now: Instant) -> Vec<Helper> {
         let helps = |peer: &Peer| {
-            !peer.down && peer.was_useful && peer.helped.is_some_and(|at| now < at + tuning::PROMPT)
+            !peer.down && peer.was_useful && peer.helped.is_some_and(|at| now < at + PROMPT)
         };
         ((0..).zip(&self.peers))
             .filter(|(_, peer)| helps(peer))
@@ -271,7 +267,7 @@ impl Peers {
     /// again since, or it has answered a poll that was sent well after. A vote also waits for the disk.
     pub fn has_lost(&self, validator: ValidatorId, sent: Instant) -> bool {
         let peer = self.peer(validator);
-        peer.connected > sent || peer.polled >= sent + tuning::PROMPT
+        peer.connected > sent || peer.polled >= sent + PROMPT
     }
 
     /// The newest request that it has replied to.
@@ -358,16 +354,13 @@ impl Peers {
             self.peers.iter().filter(answers).count()
         };
         answering(tuning::OVERDUE_AFTER) <= self.peers.len() - self.quorum
-            || answering(tuning::PROMPT) < self.quorum
+            || answering(PROMPT) < self.quorum
             || !self.has_voters(now)
     }
 
     /// Whether `peer` has said nothing for `grace`, and an answer to a batch or a poll is that much later than usual.
     fn is_overdue(&self, peer: &Peer, now: Instant, grace: Duration) -> bool {
-        let usual = peer
-            .vote_time
-            .max(peer.round_trip)
-            .unwrap_or(tuning::PROMPT);
+        let usual = peer.vote_time.max(peer.round_trip).unwrap_or(PROMPT);
         let is_owed = |requests: &VecDeque<(RequestId, Instant)>| {
             let unanswered = requests.partition_point(|(id, _)| *id > peer.answered);
             let oldest = requests.range(..unanswered).next_back();
@@ -508,7 +501,7 @@ impl Peers {
     pub fn is_prompt(&self, validator: ValidatorId) -> bool {
         self.peer(validator)
             .round_trip
-            .is_some_and(|round_trip| round_trip < tuning::PROMPT)
+            .is_some_and(|round_trip| round_trip < PROMPT)
     }
 
     /// Those that vote and answer within a second.
@@ -640,7 +633,7 @@ impl Peer {
 
     fn is_serving(&self, now: Instant) -> bool {
         self.is_reachable(now)
-            && now < self.served + tuning::SILENT_AFTER
+            && now < self.served + SILENT_AFTER
             && self
                 .status
                 .as_ref()
@@ -655,7 +648,7 @@ impl Peer {
     }
 
     fn has_refused(&self, now: Instant) -> bool {
-        (self.refused).is_some_and(|at| now < at + tuning::SILENT_AFTER)
+        (self.refused).is_some_and(|at| now < at + SILENT_AFTER)
     }
 
     /// Whether it has long been sent batches, and has voted on none, or to no use. In a backlog votes are late, but they keep coming.
@@ -671,10 +664,7 @@ impl Peer {
     }
 
     fn is_reachable(&self, now: Instant) -> bool {
-        !self.down
-            && self
-                .heard
-                .is_some_and(|heard| now < heard + tuning::SILENT_AFTER)
+        !self.down && self.heard.is_some_and(|heard| now < heard + SILENT_AFTER)
     }
 }
 

@@ -18,17 +18,23 @@ mod schedule;
 mod sender;
 mod sendings;
 mod stall;
+mod stalled;
 mod turns;
 
 pub use batches::{BatchLimits, Runs};
 pub use sender::Pooled;
-pub use stall::FundsRead;
+pub use stalled::FundsRead;
 
 use super::{
-    Client, Failure, Ticket, clients::Owner, context::Context, queue::Queue, tuning::pool as tuning,
+    Client, Failure, Ticket,
+    clients::Owner,
+    context::Context,
+    queue::Queue,
+    tuning::{pool as tuning, quorum_calls::CALLER_TIMEOUT},
 };
 use doubts::Doubts;
 use hashbrown::HashMap;
+use lantern_core::SWEEP_INTERVAL;
 use lantern_protocol::{Lane, SignedTransfer, Slot, api::Code};
 use lantern_safety::Instant;
 use lantern_wallet_rules::calls_off;
@@ -180,8 +186,7 @@ impl Pool {
             {
                 let since = context.siblings.waited_since(home, &slot, context.now);
                 let served = self.schedule.queue.served_up_to(by.owner.client);
-                sender.is_reclaimed =
-                    since + tuning::RECLAIM_AFTER <= served.unwrap_or(context.now);
+                sender.is_reclaimed = since + CALLER_TIMEOUT <= served.unwrap_or(context.now);
             }
             sender
         });
@@ -295,10 +300,8 @@ impl Pool {
                     .sent
                     .is_some_and(|run| run.length >= tuning::LONG_RUN)
                 {
-                    self.kept_turns.insert(
-                        slot.lane(),
-                        (sender.turn, context.now + tuning::SWEEP_INTERVAL),
-                    );
+                    self.kept_turns
+                        .insert(slot.lane(), (sender.turn, context.now + SWEEP_INTERVAL));
                 }
                 self.schedule.forget(context, sender);
                 self.senders.remove(&slot.lane());
@@ -330,7 +333,7 @@ impl Pool {
         }
 
         if now >= self.next_sweep {
-            self.next_sweep = now + tuning::SWEEP_INTERVAL;
+            self.next_sweep = now + SWEEP_INTERVAL;
             self.sweep(context);
         }
     }

@@ -35,7 +35,8 @@ pub use waiting::Wanted;
 
 use super::{
     Client, Response, Ticket,
-    context::{Context, RequestId},
+    context::Context,
+    ids::RequestId,
     pace::Pace,
     pool::FundsRead,
     relay,
@@ -43,7 +44,7 @@ use super::{
 };
 use compacting::Compacting;
 use kinds::Kind;
-use lantern_core::READ_LIFETIME;
+use lantern_core::{READ_LIFETIME, ROUND_TRIP_SPREAD};
 use lantern_protocol::{
     Digest, PartBarrier, Query, Read, ReadBarrier, Signed, ValidatorId,
     api::Code,
@@ -348,7 +349,7 @@ impl<Q: Kind> Reads<Q> {
             asked_at: context.now,
             barriers: BTreeMap::new(),
             quorum_at: None,
-            patience: tuning::WAIT_FOR_CERTAIN_BARRIERS * u64::from(self.is_pushed),
+            patience: ROUND_TRIP_SPREAD * u64::from(self.is_pushed),
             first_forwarded_at: None,
             unaided: 0,
             unforwarded: Vec::new(),
@@ -483,7 +484,7 @@ impl<Q: Kind> OpenRead<Q> {
         }
 
         let interval = if self.readers.is_empty() {
-            tuning::RENEW_AFTER
+            tuning::ALL_BARRIERS_AFTER
         } else {
             tuning::ASK_AGAIN_AFTER
         };
@@ -579,7 +580,7 @@ impl<Q: Kind> OpenRead<Q> {
         let may_get_replacements = doubtful.len() <= context.network.faults()
             && self
                 .quorum_at
-                .is_none_or(|at| context.now < at + tuning::WAIT_FOR_CERTAIN_BARRIERS);
+                .is_none_or(|at| context.now < at + ROUND_TRIP_SPREAD);
 
         if (has_replacements || may_get_replacements) && !self.is_slow(context.now) {
             doubtful

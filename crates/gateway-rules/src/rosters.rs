@@ -4,7 +4,7 @@
 //! At a start all are asked, since the chain may lack any number of rosters until a quorum has had none to add.
 //! One that shows claims under a later roster is asked at once, since payments may wait for that.
 
-use crate::tuning::rosters::ASK_EVERY;
+use lantern_core::FIRST_RETRY;
 use lantern_protocol::{
     Millis, Network, Rosters, ValidatorId,
     wire::{Reply, Request, RequestFrame},
@@ -61,9 +61,9 @@ impl RosterFollower {
         let mut to = std::mem::take(&mut self.ahead);
         if now >= self.ask_at {
             self.asked_out_of_turn.clear();
-            self.ask_at = now + ASK_EVERY.0;
+            self.ask_at = now + FIRST_RETRY.0;
             if !self.has_caught_up() {
-                self.ask_at = now + ASK_EVERY.0 / 5;
+                self.ask_at = now + FIRST_RETRY.0 / 5;
                 to = Vec::from_iter(self.order.iter().copied().filter(|&seat| is_up(seat)));
             } else if let Some(place) = self.order.iter().position(|&seat| is_up(seat)) {
                 to.push(self.order[place]);

@@ -15,17 +15,15 @@
 //! yet to arrive. The caller may then repeat it at once. The round still waits for a quorum before it says why.
 
 use super::{
-    context::{Context, RequestId},
+    context::Context,
+    ids::RequestId,
     relay,
     tally::Tally,
-    tuning::{
-        flow::LONGEST_SPAN,
-        peers::{OUTAGE_AFTER, PROMPT},
-        round as tuning,
-    },
+    tuning::{JITTER, flow::LONGEST_SPAN, peers::OUTAGE_AFTER, round as tuning},
     verdict::Verdict,
     vouching::Vouching,
 };
+use lantern_core::{FIRST_RETRY, PASS_INTERVAL, PROMPT, ROUND_LIFETIME};
 use lantern_protocol::{
     Certificate, Invalid, Lane, SignedBatch, Slot, ValidatorId,
     wire::{Reply, Request, RequestError},
@@ -153,7 +151,7 @@ impl Round {
             receipts: 0,
             early: Vec::new(),
             has_new_replies: false,
-            next_resend_check: now + tuning::RESEND_BACKOFF.first,
+            next_resend_check: now + FIRST_RETRY,
             vouching,
         }
     }
@@ -174,7 +172,7 @@ impl Round {
         ) = reply
         {
             self.awaited[index].has_declined = true;
-            if self.quorum_at.is_none() && context.now >= self.issued + tuning::BUSY_BEFORE_RELAY {
+            if self.quorum_at.is_none() && context.now >= self.issued + OUTAGE_AFTER {
                 // It may need a checkpoint to free its disk. All who sign one must hear each other.
                 relay::offer(context, context.peers.up().collect());
             } else if rejection == RequestError::NotReady {
@@ -313,11 +311,9 @@ impl Round {
     /// Whether the runs that still wait have waited long enough.
     pub fn is_overdue(&self, context: &Context, stragglers_are_few: bool) -> bool {
         let delay_bound = Duration(context.network.parameters().delay_ms);
-        let end = self.issued + tuning::LIFETIME;
+        let end = self.issued + ROUND_LIFETIME;
         let took = self.quorum_at.map(|time| time - self.asked_at);
-        let after = |timeout: Duration| {
-            self.asked_at + (timeout + tuning::STRAGGLER_GRACE).min(delay_bound)
-        };
+        let after = |timeout: Duration| self.asked_at + (timeout + JITTER).min(delay_bound);
         let deadline = match took {
             // Honest validators have yet to reply, and would come to this batch before any other.
             None => end,
@@ -448,8 +444,8 @@ impl Round {
         if self.waiting == 0 || now < self.next_resend_check {
             return;
         }
-        self.next_resend_check = now + tuning::RESEND_CHECK_INTERVAL;
-        if self.quorum_at.is_none() && now >= self.issued + tuning::BUSY_BEFORE_RELAY {
+        self.next_resend_check = now + PASS_INTERVAL;
+        if self.quorum_at.is_none() && now >= self.issued + OUTAGE_AFTER {
             self.offer_relay_to_silent(context);
             for awaited in &self.awaited {
                 context.peers.still_awaited(now, awaited.validator);
@@ -468,9 +464,10 @@ impl Round {
             // backoff begins afresh.
             let back = context.peers.connected(*validator);
             let backoff = if self.quorum_at.is_none() && back >= self.issued + OUTAGE_AFTER {
-                (back.max(*sent) - back).max(tuning::RESEND_CHECK_INTERVAL * 2)
+                (back.max(*sent) - back).max(PASS_INTERVAL * 2)
             } else {
-                tuning::RESEND_BACKOFF.limit((*sent - self.issued) / 2)
+                // One that is busy must not be kept so by copies.
+                ((*sent - self.issued) / 2).clamp(FIRST_RETRY, ROUND_LIFETIME)
             };
             let is_due = now >= *sent + backoff;
             let lacks_it = *has_declined || context.peers.has_lost(*validator, *sent);
@@ -526,7 +523,7 @@ impl Round {
 
     /// Whether nothing more can come of it.
     pub fn is_over(&self, context: &Context) -> bool {
-        let has_expired = context.now >= self.issued + tuning::LIFETIME;
+        let has_expired = context.now >= self.issued + ROUND_LIFETIME;
         self.waiting == 0 && !self.has_new_replies && (has_expired || self.is_decided(context))
     }
 

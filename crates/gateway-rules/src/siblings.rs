@@ -22,93 +22,17 @@
 //! allow a sibling a multiple of the longest silence that it has come back from, until the backlog is over.
 
 use super::{
-    Effect, Failure, Ticket,
-    clients::Owner,
+    Effect, SiblingId, Ticket,
     holdings::{Holder, Holding, Holdings},
     peers::Peers,
-    tuning::{flow::CALM_INTERVAL, peers::URGENT_POLL_INTERVAL, siblings as tuning},
+    sibling_message::{Passed, SiblingMessage, SiblingStatus},
+    tuning::{MAX_LET_GO, flow::CALM_INTERVAL, peers::URGENT_POLL_INTERVAL, siblings as tuning},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{
-    Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot, ValidatorId, api::Code,
-};
+use lantern_core::PROMPT;
+use lantern_protocol::{MAX_BATCH, SignedTransfer, Slot, ValidatorId};
 use lantern_safety::{Duration, Instant};
 use siphasher::sip::SipHasher13;
 use std::collections::{BTreeMap, VecDeque};
-
-/// A sibling's position in this gateway's settings.
-pub type SiblingId = usize;
-
-/// What one gateway tells a sibling.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum SiblingMessage {
-    /// The speaker's status.
-    Status(SiblingStatus),
-    /// The speaker has dialled again, or its memory has overflowed. Outcomes may have been lost, so it wants everything
-    /// passed again. And it may have forgotten what it sent, so the slots that it passes next need a check.
-    Reconnected,
-    /// Transfers whose home is the listener. The speaker has checked their signatures.
-    Pass(Vec<Passed>),
-    /// The speaker no longer waits for these.
-    Withdraw(Vec<Slot>),
-    /// Receipts for transfers that the listener passed.
-    Confirmed(Bundle),
-    /// The speaker has dropped transfers that the listener passed.
-    Unconfirmed(Vec<Slot>, Failure),
-    /// The speaker has queued these, and knows of no sibling that has.
-    Holds(Vec<Holding>),
-    /// The validators that cannot vote for the speaker, as far as it knows.
-    Lacks(Vec<ValidatorId>),
-}
-
-/// Stands for [`Failure::has_heard_all`], as the last slot of a [`SiblingMessage::Unconfirmed`] that says `receipt_expired`.
-/// No such slot is ever settled. A gateway that does not know the mark passes over it, but could not decode a new field.
-const ALL_HEARD: Slot = Slot {
-    sender: Address([0; 32]),
-    sequence: u64::MAX,
-};
-
-impl SiblingMessage {
-    /// Whether a sibling that speaks this `version` of the wire can decode it. If not, it can do without.
-    pub fn is_known_in(&self, version: u8) -> bool {
-        version >= 6 || !matches!(self, Self::Holds(_) | Self::Lacks(_))
-    }
-
-    pub(super) fn unconfirmed(mut slots: Vec<Slot>, failure: Failure) -> Self {
-        slots.extend((failure.has_heard_all == Some(true)).then_some(ALL_HEARD));
-        Self::Unconfirmed(slots, failure)
-    }
-
-    /// The failure that [`Self::unconfirmed`] was given.
-    pub(super) fn failure_of(slots: &[Slot], mut failure: Failure) -> Failure {
-        if failure.code == Code::ReceiptExpired {
-            failure.has_heard_all = Some(slots.last() == Some(&ALL_HEARD));
-        }
-        failure
-    }
-}
-
-/// What siblings must know of a gateway, to agree on homes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SiblingStatus {
-    /// Keys its holdings, and its part of the hash that picks homes. Only siblings know it.
-    salt: u64,
-    has_backlog: bool,
-    has_quorum: bool,
-    /// Whether it has no quorum although a sibling has, so that it cannot be a home.
-    is_cut_off: bool,
-}
-
-/// A transfer on its way home.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Passed {
-    pub(super) signed: SignedTransfer,
-    pub(super) owner: Owner,
-    /// How long its sender has waited, so that it keeps its turn.
-    pub(super) age: Millis,
-    /// How long this transfer has waited. That is less, if its sender was waiting already.
-    pub(super) waited: Millis,
-}
 
 #[derive(Clone, Default)]
 struct Sibling {
@@ -172,15 +96,11 @@ impl Sibling {
     }
 
     fn patience(&self) -> Duration {
-        (self.longest_silence * tuning::SILENCE_MARGIN)
-            .clamp(tuning::SILENT_AFTER, tuning::LONGEST_SILENCE)
+        (self.longest_silence * tuning::SILENCE_MARGIN).clamp(PROMPT, tuning::LONGEST_SILENCE)
     }
 
     fn is_live(&self, now: Instant) -> bool {
-        self.is_linked
-            && self
-                .heard
-                .is_some_and(|heard| now < heard + tuning::SILENT_AFTER)
+        self.is_linked && self.heard.is_some_and(|heard| now < heard + PROMPT)
     }
 }
 
@@ -382,7 +302,7 @@ impl Siblings {
         let since = self.waited_since(sibling, &slot, since);
         self.withdraw(sibling, std::iter::once(slot));
         let sibling = &mut self.all[sibling];
-        if sibling.withdrawn[0].len() >= tuning::MAX_WITHDRAWN {
+        if sibling.withdrawn[0].len() >= MAX_LET_GO {
             sibling.withdrawn[1] = std::mem::take(&mut sibling.withdrawn[0]);
         }
         sibling.withdrawn[0].insert(slot, Withdrawal { at: now, since });
@@ -405,7 +325,7 @@ impl Siblings {
         if !is_up && sibling.is_live(now) {
             // The link was closed, and did not time out, so the sibling has most likely stopped. But it also closes
             // a link that has stalled, so it keeps the grace that its silences have earned.
-            sibling.grace = sibling.grace - tuning::SILENT_AFTER;
+            sibling.grace = sibling.grace - PROMPT;
         }
         sibling.is_linked = is_up;
     }

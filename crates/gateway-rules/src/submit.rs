@@ -9,23 +9,23 @@ use super::{
     Effect, Failure, Quorum, Ticket,
     certificates::Certificates,
     clients::Checking,
-    context::{Context, RequestId},
+    context::Context,
     evidence::Evidence,
     flow::Flow,
+    ids::{RequestId, SiblingId},
     lookups::{Asker, EndedLookup, Lookups},
     pool::{BatchLimits, Pool, Pooled, Runs, Submitter, Unpooled},
     reads::{Reader, Reads, Wanted},
     recent::Recent,
     relay,
     round::{FailedRun, Round},
-    siblings::{SiblingId, SiblingMessage, Siblings},
+    sibling_message::SiblingMessage,
+    siblings::Siblings,
     tuning::{
-        TICK, cost,
-        pool::MAX_WARY_LOOKUPS,
-        round::{BUSY_BEFORE_RELAY, are_few},
-        submit as tuning,
+        TICK, cost, peers::OUTAGE_AFTER, pool::MAX_LOOKUPS, round::are_few, submit as tuning,
     },
 };
+use lantern_core::FIRST_RETRY;
 use lantern_protocol::{
     Bundle, Equivocation, Inclusion, InclusionBuilder, Nonce, Query, Receipt, SignedBatch,
     SignedTransfer, Slot, Transfer, ValidatorId,
@@ -346,7 +346,7 @@ impl Submit {
             window: self.flow.window(),
             transfers: self.flow.full_batch(context),
             may_repeat: self.flow.may_repeat(context),
-            lookups: MAX_WARY_LOOKUPS.saturating_sub(self.lookups.slots()),
+            lookups: MAX_LOOKUPS.saturating_sub(self.lookups.slots()),
             repeat_for: (self.flow.round_trip() + self.flow.interval(context)) * 2,
         };
         let id = context.next_id();
@@ -592,10 +592,10 @@ impl Submit {
                 }
             }
 
-            if stalled_for >= Some(tuning::RELAY_AFTER) {
+            if stalled_for >= Some(FIRST_RETRY) {
                 relay::offer(context, verdict.behind);
             }
-            if is_sound && stalled_for >= Some(BUSY_BEFORE_RELAY) {
+            if is_sound && stalled_for >= Some(OUTAGE_AFTER) {
                 round.offer_relay_to_silent(context);
             }
         }

@@ -13,6 +13,16 @@ pub const TICK: Duration = Duration(5);
 /// the gateway from its batches for seconds, and its siblings would take it for dead.
 pub const CHORES_AT_ONCE: usize = 2_048;
 
+/// What happens together may be seen this far apart. So links that open together share a poll, and a round's stragglers get this much more time.
+pub const JITTER: Duration = Duration(20);
+
+/// A round or a poll that takes longer has met a stall, even if the one before was no quicker.
+pub const STALLED_AFTER: Duration = Duration(3_000);
+
+/// How many slots are remembered after they have left the pool with no outcome, and again for each sibling that they were withdrawn
+/// from. It is eight longest messages between siblings, and takes the pool about 20 MB.
+pub const MAX_LET_GO: usize = 1 << 16;
+
 /// Flow control.
 pub mod flow {
     use super::Duration;
@@ -56,9 +66,6 @@ pub mod flow {
     /// Batches must come back well within the three seconds after which a validator may fence them off.
     pub const LONGEST_SPAN: Duration = Duration(2_000);
 
-    /// A guess at a wide-area round trip, until one has been timed.
-    pub const FIRST_ROUND_TRIP: Duration = Duration(250);
-
     /// How many repeats so many `receipts` pay for, with the `votes` of their certificate. Repeats then add a small part to what
     /// a batch costs anyway. In a large committee they pay for up to twice as many while it `keeps_up`, which at the full
     /// load lets busy senders go in nearly every batch.
@@ -74,14 +81,10 @@ pub mod flow {
 
 /// Following batches.
 pub mod submit {
-    use super::Duration;
 
     /// The most rounds at once, which bounds their memory. Beyond half of this, those that only listen for late votes
     /// are dropped.
     pub const MAX_ROUNDS: usize = 4_096;
-
-    /// A validator usually catches up by itself within this. After it, the gateway offers to relay its messages.
-    pub const RELAY_AFTER: Duration = Duration(500);
 }
 
 /// The time between batches.
@@ -109,9 +112,6 @@ pub mod pool {
     use lantern_core::Backoff;
     use lantern_protocol::MAX_RUN;
 
-    /// How often expired senders are dropped, and clients' counts are aged. Holds last for seconds, so this is precise enough.
-    pub const SWEEP_INTERVAL: Duration = Duration(1_000);
-
     /// A wallet with much to send waits for one lot's receipts before it sends the next. If each lot joined the back
     /// of the queue, a backlog would delay the wallet many times over. So a sender whose last run was at least this
     /// long keeps its turn until the second sweep after its last receipt.
@@ -120,11 +120,7 @@ pub mod pool {
     /// The most transfers of one sender. A wallet sends one longest run at a time, and replays may wait beside that.
     pub const MAX_FOR_A_SENDER: usize = 4 * MAX_RUN;
 
-    /// A sender is taken back once it has waited this much longer at its home than it would have here, if we have a
-    /// backlog too. That is when wallets try a second gateway.
-    pub const RECLAIM_AFTER: Duration = Duration(5_000);
-
-    /// The most that are taken back at once, those of the lightest clients first. More would hold up a batch.
+    /// The most senders that are taken back from their homes at once, those of the lightest clients first. More would hold up a batch.
     pub const RECLAIMED_AT_ONCE: usize = 16_384;
 
     /// After closed streams' transfers have been looked for, that is not done for a millisecond for each so many in the
@@ -144,21 +140,9 @@ pub mod pool {
         longest: Duration(1_000),
     };
 
-    /// The most of one sender's receipts that are looked up at once, which is an eighth of the room for lookups.
+    /// The most slots that are looked up at once for one cause: a sender's receipts, or the transfers that a restart may have
+    /// forgotten. It is an eighth of the room for lookups.
     pub const MAX_LOOKUPS: usize = 1_024;
-
-    /// How many transfers are remembered after they have left the pool with no outcome. That takes about 20 MB.
-    pub const MAX_LET_GO: usize = 1 << 16;
-
-    /// A round that takes longer has met a stall, even if the one before was no quicker.
-    pub const LONGEST_USUAL_ROUND: Duration = Duration(3_000);
-
-    /// For how long a quorum must have voted, before a gateway that has forgotten transfers takes them to be finished.
-    pub const WARY_FOR: Duration = Duration(10_000);
-
-    /// The most slots that it looks up at once meanwhile. Further senders go unchecked, or a busy gateway would restart
-    /// into a backlog.
-    pub const MAX_WARY_LOOKUPS: usize = 1_024;
 }
 
 /// Turning away what the network cannot carry.
@@ -166,6 +150,7 @@ pub mod overload {
     use super::Duration;
 
     /// New transfers and receipts are compared over this long, which holds several batches. To have no receipt for as long is an outage.
+    /// An overload or a backlog counts for as long after it was last seen, so that routes do not flap as a queue empties.
     pub const SAMPLE: Duration = Duration(1_000);
 
     /// Whether so many `new` transfers are an overload, beside so many `receipts`. With less of an excess the queue grows slowly,
@@ -186,10 +171,6 @@ pub mod overload {
 pub mod clients {
     use super::Duration;
     use lantern_protocol::MAX_RUN;
-
-    /// How far ahead of each of its rates a client may get. So one bad payroll shuts nobody out, and a wallet can refresh or take
-    /// over all of its accounts at once.
-    pub const BURST: Duration = Duration(1_000);
 
     /// The most stalled transfers of one client: two longest runs, so that a busy wallet may overtake its funding.
     pub const MAX_STALLED_FOR_EACH: usize = 2 * MAX_RUN;
@@ -234,41 +215,21 @@ pub mod cost {
     /// A list of the payments that a read counted costs one more for each so many slots.
     pub const SLOTS: u64 = 2;
 
-    /// A long receipt costs one for each so many bytes. This lets one client send 4 MB a second, which is just more than
-    /// the longest receipt of 100 validators.
-    pub const DELIVERED_BYTES: u64 = 400;
+    /// A long receipt's cost lets one client send what deliveries may take of a link. That is just more in a second than the longest
+    /// receipt of 100 validators.
+    pub fn of_delivering(bytes: usize) -> u64 {
+        bytes as u64 * super::clients::CALL_COST_PER_MILLI / super::deliveries::LINK_BYTES_PER_MILLI
+    }
 }
 
 /// Gathering the votes on one batch.
 pub mod round {
-    use super::Duration;
-    use lantern_core::Backoff;
-
-    /// If a batch has no quorum after this long, and a validator is still busy or joining, all are offered a relay. One that only
-    /// sheds load is seldom busy for so long. Each that has not replied is offered one in any case.
-    pub const BUSY_BEFORE_RELAY: Duration = Duration(2_000);
-
-    /// Votes count for this long. Validators keep a batch a little longer, for its certificate.
-    pub const LIFETIME: Duration = Duration(10_000);
-
-    /// A validator that lacks a batch is sent it again after half of the batch's age, within these bounds. One that is
-    /// busy must not be kept so by copies.
-    pub const RESEND_BACKOFF: Backoff = Backoff {
-        first: Duration(500),
-        longest: LIFETIME,
-    };
-
-    /// How often a round looks for such validators, so that they share one message.
-    pub const RESEND_CHECK_INTERVAL: Duration = Duration(50);
 
     /// Whether so many `refused` runs are few enough, among `runs`, to be retried early. That adds an eighth to validators'
     /// work at most. Three always are, or a gateway with one payment would never retry it early.
     pub fn are_few(refused: usize, runs: usize) -> bool {
         refused <= (runs / 8).max(3)
     }
-
-    /// Stragglers wait half as long again as the quorum took, and this for jitter.
-    pub const STRAGGLER_GRACE: Duration = Duration(20);
 
     /// The most places in the window that a straggler's transfer takes. A silent validator must check the whole batch to
     /// cover it, so stragglers keep the batch's places, or Byzantine validators that covered the rest could bury a slow
@@ -306,25 +267,20 @@ pub mod recent {
 /// What is known of each validator.
 pub mod peers {
     use super::Duration;
+    pub use lantern_core::PROMPT;
 
-    /// How often each validator is asked for its status in calm, when only the status page needs it.
+    /// How often each validator is asked for its status in calm, when only the status page needs it. One that is behind is offered a relay as often.
     pub const POLL_INTERVAL: Duration = Duration(1_000);
 
     /// The same in a backlog, when the window needs to know how long validators' queues are now, and while too few
-    /// vote, when clients are waiting to hear that the network is ready.
+    /// vote, when clients are waiting to hear that the network is ready. Nor is a slow source of the feed, or one that refuses, polled more often.
     pub const URGENT_POLL_INTERVAL: Duration = Duration(250);
-
-    /// A validator is polled this soon after its link opens. Links that open together then share one poll.
-    pub const FIRST_POLL: Duration = Duration(20);
 
     /// How many polls' answers are still taken: eight seconds of urgent ones.
     pub const OPEN_POLLS: usize = 32;
 
     /// How many batches' refusals are still recognised: over a second of them, at the full load.
     pub const LATEST_BATCHES: usize = 64;
-
-    /// A validator that is not overloaded answers within this, from anywhere in the world.
-    pub const PROMPT: Duration = Duration(1_000);
 
     /// An answer that is this much later than usual is overdue. Wallets then still have time to pay elsewhere within a second.
     pub const OVERDUE_AFTER: Duration = Duration(150);
@@ -337,9 +293,6 @@ pub mod peers {
     /// Over about how many transfers the wait for each validator is averaged. A batch of one then counts for little.
     pub const WAITS_AVERAGED: u64 = 1_024;
 
-    /// A validator that has said nothing through several polls is unreachable, whatever its link claims.
-    pub const SILENT_AFTER: Duration = Duration(4_000);
-
     /// A validator that is sent batches for this long, and votes on none, does not count as voting. That is longer than a
     /// disk stalls, and shorter than a payment is tried.
     pub const WITHHOLDING_AFTER: Duration = Duration(5_000);
@@ -348,7 +301,8 @@ pub mod peers {
     /// and so could not otherwise find out that the validator has mended.
     pub const FORGIVEN_AFTER: Duration = Duration(30_000);
 
-    /// Links take a moment to open and to mend. Only after this is the lack of a quorum reported.
+    /// Links take a moment to open and to mend. Only after this is the lack of a quorum reported, or are validators offered
+    /// a relay because a batch lacks one. One that only sheds load is seldom busy for so long.
     pub const OUTAGE_AFTER: Duration = Duration(2_000);
 }
 
@@ -359,18 +313,12 @@ pub mod siblings {
     /// How often each is told how we stand. All must agree that there is a backlog well before wallets send copies.
     pub const STATUS_INTERVAL: Duration = Duration(100);
 
-    /// After this much silence, a sibling stops being a home. A frozen one delays its senders by as much.
-    pub const SILENT_AFTER: Duration = Duration(1_000);
-
-    /// In a backlog, it is allowed this many times its longest silence so far, if that is more. TCP doubles its wait with
+    /// A sibling stops being a home once it is silent for `PROMPT`. In a backlog, it is allowed this many times its longest silence so far, if that is more. TCP doubles its wait with
     /// each loss in a row, so this covers a stall of two more losses than any before.
     pub const SILENCE_MARGIN: u64 = 4;
 
     /// But no more than this, which is twice the silence that closes a link. A sibling that dies then delays its senders by as much.
     pub const LONGEST_SILENCE: Duration = Duration(8_000);
-
-    /// How many withdrawn slots are remembered for each sibling, at least: eight longest messages.
-    pub const MAX_WITHDRAWN: usize = 1 << 16;
 
     /// How many holdings are remembered, in 64 MB. Nearly all then last through twelve seconds of the full load, which
     /// outlasts a wallet's wait for its first copy.
@@ -386,14 +334,6 @@ pub mod siblings {
     /// is the first to regain it. Neither must be handed everyone's backlog. So we are cut off only once a sibling has
     /// had a quorum for this long while we have had none.
     pub const CUT_OFF_AFTER: Duration = Duration(1_500);
-}
-
-/// Following the chain of rosters.
-pub mod rosters {
-    use super::*;
-
-    /// The time between questions.
-    pub const ASK_EVERY: Duration = Duration(500);
 }
 
 /// Relaying messages between validators.
@@ -446,7 +386,7 @@ pub mod reads {
     /// The most lists of queries that wait. If all are full, they take 12 MB.
     pub const MAX_WAITING_LISTS: usize = 256;
 
-    /// The most reads under way. Each holds a Merkle tree for every validator that has answered.
+    /// The most reads under way, and the most lists that go on without a caller. Each holds an answer from every validator.
     pub const MAX_OPEN: usize = 64;
 
     /// The time between messages that pass on later barriers. Each costs signature checks.
@@ -458,10 +398,6 @@ pub mod reads {
     /// In a slow read it is at least the read's age divided by this. Busy validators' barriers come one by one for seconds.
     pub const AGE_PER_FORWARDING: u64 = 4;
 
-    /// How long a quorum of barriers waits for others to replace the doubtful ones, or for pushed ones to do its work: about the
-    /// spread of a wide area's round trips.
-    pub const WAIT_FOR_CERTAIN_BARRIERS: Duration = Duration(200);
-
     /// Validators that have given no barrier by then are asked for one in part. A lock is finished sooner as a rule.
     pub const PARTS_AFTER: Duration = Duration(600);
 
@@ -471,11 +407,9 @@ pub mod reads {
     /// A read takes two round trips. After this long it counts as slow, and is sent again.
     pub const ASK_AGAIN_AFTER: Duration = Duration(1_500);
 
-    /// Its barriers are all sent again with it only after this long, which is still in time for its callers.
+    /// Its barriers are all sent again with it only after this long, which is still in time for its callers. A read that nobody
+    /// waits for is sent no more often, which is enough for validators to keep it.
     pub const ALL_BARRIERS_AFTER: Duration = Duration(4_000);
-
-    /// A read that nobody waits for is sent again only often enough for validators to keep it.
-    pub const RENEW_AFTER: Duration = Duration(4_500);
 
     /// When a read's callers are told to try again, so that they can try another gateway too.
     pub const CALLER_TIMEOUT: Duration = Duration(6_000);
@@ -484,7 +418,6 @@ pub mod reads {
 /// Deliveries, account information, and lists of undecided transfers.
 pub mod quorum_calls {
     use super::Duration;
-    use lantern_core::Backoff;
 
     /// What all calls together may hold, in requests and replies.
     pub const MAX_BYTES: usize = 64 << 20;
@@ -492,21 +425,12 @@ pub mod quorum_calls {
     /// What each is charged beyond its messages, so that at most 4,096 are open.
     pub const OVERHEAD_BYTES: usize = 16 << 10;
 
-    /// The wait before silent validators are asked again. It must stay well under the ten seconds
-    /// for which a validator keeps working on a list that nobody asks for.
-    pub const RETRY_BACKOFF: Backoff = Backoff {
-        first: Duration(500),
-        longest: Duration(4_000),
-    };
-
-    /// When the caller of one of these, or of a lookup, is told to try again, so that it can try another gateway too.
+    /// When the caller of one of these, or of a lookup, is told to try again, so that it can try another gateway too. A wallet
+    /// that pays tries one then by itself. So in a backlog, a sender that has waited this much longer at its home is taken back.
     pub const CALLER_TIMEOUT: Duration = Duration(5_000);
 
     /// After so many repeats, which take two seconds, a question about credits makes do with fewer than a quorum.
     pub const REPEATS_FOR_CREDITS: u32 = 3;
-
-    /// The most lists that go on without a caller. Each may hold a page from every validator.
-    pub const MAX_UNATTENDED: usize = 64;
 
     /// Questions whose answers are long take turns of this length. In that time a validator's allowance for such answers
     /// recovers from the longest.
@@ -554,11 +478,9 @@ pub mod lookups {
     /// Validators get two round trips to answer, and this to read the batch from their disks.
     pub const DISK_TIME: Duration = Duration(100);
 
-    /// How long a client's call may wait for its turn. In an outage each lookup takes its whole time, so a queue would take minutes.
+    /// How long a client may wait for its turn, or for an archive. In an outage each lookup takes its whole time, so a queue would
+    /// take minutes, and a sender must have an outcome in bounded time (P5).
     pub const LONGEST_QUEUEING: Duration = Duration(10_000);
-
-    /// A transfer that is sent again waits this long for an archive, since its sender must have an outcome in bounded time (P5).
-    pub const TRANSFERS_PATIENCE: Duration = Duration(10_000);
 }
 
 /// The payment feed.
@@ -579,7 +501,9 @@ pub mod feed {
 
     /// How long that lasts: time for a read, and then for a poll of each slow source. So it is also how long a new
     /// subscriber's holes get before it needs an audit.
-    pub const QUICK_AUDIT: Duration = Duration(3_000);
+    pub fn quick_audit() -> Duration {
+        lantern_core::PROMPT + SLOW_POLL_INTERVAL
+    }
 
     /// The most heartbeats in one step. A cursor names every validator, so with thousands of
     /// subscribers each is sent one less often.
@@ -598,26 +522,12 @@ pub mod feed {
     /// The same for the other sources, which matter only if every fast one hides a payment.
     pub const SLOW_POLL_INTERVAL: Duration = Duration(2_000);
 
-    /// A poll that is unanswered for this long is taken as lost, and is made again.
-    pub const POLL_TIMEOUT: Duration = Duration(3_000);
-
-    /// How long a slow source's notices wait for the supplier to deliver their receipts, before it may be asked for those.
-    /// A fast source's wait for two of the supplier's polls.
-    pub const SLOW_NOTICE_DELAY: Duration = Duration(500);
-
-    /// How long a source that does not answer can keep the others from fetching: a round trip to the farthest.
-    pub const FETCH_TURN: Duration = Duration(250);
-
     /// How many bytes of a fast source's receipts may be copied for subscribers in a millisecond.
     /// The source may be Byzantine, and copying takes the thread that also handles votes.
     pub const FAST_BYTES_PER_MILLI: usize = 32_000;
 
     /// The same for a slow source. There are many more of those.
     pub const SLOW_BYTES_PER_MILLI: usize = 4_000;
-
-    /// The least time between two polls of a slow source's holes, which it reads from its disk. It
-    /// is also the wait after any source refuses a poll.
-    pub const SLOW_PAUSE: Duration = Duration(250);
 
     /// The most payments that are remembered as seen, for all subscribers together. One that is
     /// forgotten may be delivered again, which subscribers must expect anyway.

@@ -11,10 +11,7 @@
 //! queues too short for that, so a starved validator would check nearly everything, and set the network's rate (Z590).
 
 use super::{
-    context::{Context, RequestId},
-    peers::Helper,
-    tally::Tally,
-    tuning::round as tuning,
+    context::Context, ids::RequestId, peers::Helper, tally::Tally, tuning::round as tuning,
 };
 use lantern_protocol::{ValidatorId, wire::Request};
 use std::cmp::Reverse;

@@ -33,6 +33,7 @@ mod latest;
 mod links;
 mod orders;
 mod owed;
+mod packed;
 mod payout;
 mod private_file;
 mod proof;

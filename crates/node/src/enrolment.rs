@@ -15,9 +15,8 @@ use crate::{
     salvage::{Salvage, read},
     system::now,
 };
-use futures_util::future::join_all;
-use lantern_net::{Dialer, KeyFile};
-use lantern_protocol::{Millis, Network, Position, Protocol, decode, time::WallTime};
+use lantern_net::KeyFile;
+use lantern_protocol::{Millis, Position, Protocol, decode, time::WallTime};
 use lantern_store::{Log, Store};
 use lantern_validator_rules::{
     LogIndex, Record, Testimony,
@@ -29,9 +28,6 @@ use std::time::Duration;
 
 /// A holder swaps its row every second.
 const WATCH: Duration = Duration::from_millis(2_500);
-
-/// The first version of the wire on which a peer can be told of an enrolment.
-const TENURES_SINCE: u8 = 5;
 
 /// What the next start will be, after [`enrol`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -158,7 +154,6 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
 
     database.check_has_id()?;
     let store = Store::lock(files.setup.clone())?;
-    check_peers_are_upgraded(&files.identity.network, &files.peers(config, &store, None)?).await?;
     let mut witness = files.witness(config)?;
     let end = end_unless_damaged(&store)?;
     let leaving = leaving_to_follow(config, &files, &store, row).await?;
@@ -258,25 +253,6 @@ pub fn vouch_alone(config: &Config) -> Result<(), Error> {
         witness.keep(testimony);
     }
     Ok(())
-}
-
-/// An enrolment waits for peers that can keep it, so an early one would take a validator out for the rest of an upgrade.
-/// No safety rests on this. A network that is stopped shows no older peer, and may enrol.
-async fn check_peers_are_upgraded(network: &Network, peers: &[Dialer]) -> Result<(), Problem> {
-    let versions = join_all(peers.iter().map(|peer| async move {
-        let connection = peer.connect().await;
-        connection.map(|connection| connection.version)
-    }));
-    let versions = Vec::from_iter(versions.await.into_iter().flatten());
-    check_versions(&versions, network.quorum() - 1)
-}
-
-fn check_versions(versions: &[u8], needed: usize) -> Result<(), Problem> {
-    let upgraded = versions.iter().filter(|&&it| it >= TENURES_SINCE).count();
-    match upgraded == versions.len() || upgraded >= needed {
-        true => Ok(()),
-        false => Err(Problem::OlderPeers { upgraded, needed }),
-    }
 }
 
 fn end_unless_damaged(store: &Store) -> Result<Option<Position>, Error> {
@@ -393,21 +369,5 @@ async fn vacate(database: &mut Database, holdings: &Holdings) -> Result<WallTime
         _ if holdings.outlast(now) => Err(Problem::EnrolledLater),
         _ if holdings.outlast(left_at) => Err(Problem::OtherEnrolment),
         _ => database.bury(holdings.end().min(now)).await.map(|()| now),
-    }
-}
-
-/// Bug Z607.
-#[test]
-fn an_enrolment_beside_an_older_peer_needs_enough_upgraded_ones() {
-    let (old, new) = (TENURES_SINCE - 1, TENURES_SINCE);
-    assert!(matches!(
-        check_versions(&[old, new], 2),
-        Err(Problem::OlderPeers {
-            upgraded: 1,
-            needed: 2
-        })
-    ));
-    for versions in [&[old, new, new][..], &[new], &[]] {
-        assert!(check_versions(versions, 2).is_ok(), "{versions:?}");
     }
 }

@@ -73,11 +73,6 @@ pub enum Problem {
     )]
     HasRun,
     #[error(
-        "some peers run a build from before anchors, and only {upgraded} upgraded ones answer, of the {needed} that must hear of \
-         an enrolment; nothing has changed, so set anchor = \"none\" for now, and enrol once they have upgraded"
-    )]
-    OlderPeers { upgraded: usize, needed: usize },
-    #[error(
         "only {answered} peers answer, of the {needed} that must hear that this key has left, and that its recovery needs; \
          nothing has changed, so leave once they are up"
     )]

@@ -1,12 +1,12 @@
 //! A list of addresses: a text with one on each line, or a table with one in each row.
 
 use crate::{
-    columns::{
-        is_a_whole_address, is_like_an_address, is_too_long_for_a_word, may_name_addresses,
-        mentions_an_address, words,
-    },
+    columns::may_name_addresses,
     records::{Records, SEPARATORS, cell, cells},
     text::text_of,
+    words::{
+        is_a_whole_address, is_like_an_address, is_too_long_for_a_word, mentions_an_address, words,
+    },
 };
 use anyhow::{Context as _, Result, bail, ensure};
 use csv::ByteRecord;

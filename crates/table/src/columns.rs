@@ -1,11 +1,14 @@
 //! Which column holds what. A heading decides it by name. A file with none has the address, the amount and the reference,
 //! in that order. Other columns are ignored, unless that could change what is paid.
 
+pub use super::row::Kind;
 use super::{
     ignored::{Ignored, is_like_a_reference},
     numbers::Money,
     records::{Beginning, cell, cells},
+    row::Cells,
     units::Words,
+    words::{is_like_an_address, mentions_an_address, plain},
 };
 use anyhow::{Result, bail, ensure};
 use csv::ByteRecord;
@@ -23,15 +26,6 @@ const ADDRESS: &[&str] = &[
 const HOLDER: &[&str] = &["recipient", "wallet", "account", "payee", "to"];
 const REFERENCE: &[&str] = &["reference", "ref"];
 
-/// What a file is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// Whom to pay.
-    Payments,
-    /// The accounts of a genesis.
-    Balances,
-}
-
 /// The index of each column that is read.
 pub struct Columns {
     address: usize,
@@ -44,13 +38,6 @@ pub struct Columns {
     kind: Kind,
     /// The others.
     pub ignored: Vec<Ignored>,
-}
-
-/// What one row has in those columns.
-pub struct Cells<'a> {
-    pub address: Cow<'a, str>,
-    pub amount: Cow<'a, str>,
-    pub reference: Cow<'a, str>,
 }
 
 /// Whether a table could begin with `record`.
@@ -82,41 +69,6 @@ fn is_a_label_and_its_value(record: &ByteRecord) -> bool {
     matches!(&filled[..], [label, value] if label.ends_with(':')
         && !mentions_an_address(label)
         && !value.ends_with(':'))
-}
-
-/// Whether `word` is meant as an address, and is too long to be anything else.
-pub fn is_a_whole_address(word: &str) -> bool {
-    is_too_long_for_a_word(word) && is_like_an_address(word)
-}
-
-pub fn is_too_long_for_a_word(word: &str) -> bool {
-    word.len() > 32
-}
-
-pub fn mentions_an_address(text: &str) -> bool {
-    words(text).any(is_a_whole_address)
-}
-
-pub fn words(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|letter: char| !letter.is_ascii_alphanumeric())
-}
-
-/// Whether `text` is meant as an address, mistyped or not.
-pub fn is_like_an_address(text: &str) -> bool {
-    let is_one_word = text.bytes().all(|byte| byte.is_ascii_alphanumeric());
-    is_one_word
-        && text
-            .get(..3)
-            .is_some_and(|start| start.eq_ignore_ascii_case("lp1"))
-}
-
-/// A name without its case, spaces and punctuation. Signs such as `%` and `¢` stay, since they change its meaning.
-pub fn plain(name: &str) -> String {
-    let is_filler = |letter: &char| letter.is_whitespace() || "_-.:*#?()[]\"'".contains(*letter);
-    name.to_lowercase()
-        .chars()
-        .filter(|letter| !is_filler(letter))
-        .collect()
 }
 
 impl Columns {

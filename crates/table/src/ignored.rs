@@ -1,9 +1,10 @@
 //! Columns that are not read. Each cell there must leave no doubt about who is paid, in what, and for what.
 
 use crate::{
-    columns::{Cells, Kind, is_a_whole_address, mentions_an_address, plain},
     numbers::Money,
     role::Role,
+    row::{Cells, Kind},
+    words::{is_a_whole_address, mentions_an_address, plain},
 };
 use anyhow::{Result, ensure};
 use lantern_protocol::Reference;

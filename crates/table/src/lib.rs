@@ -11,11 +11,13 @@ mod numbers;
 mod quotes;
 mod records;
 mod role;
+mod row;
 #[cfg(test)]
 mod tests;
 mod text;
 mod title;
 mod units;
+mod words;
 
 pub use addresses::read_addresses;
 pub use columns::Kind;
@@ -125,7 +127,7 @@ fn check_form(
 fn row(record: &ByteRecord, columns: &Columns, money: Money<'_>, has_commas: bool) -> Result<Row> {
     let cells = columns.pick(record, money, has_commas)?;
     let address: Address = match cells.address.parse() {
-        Err(_) if !columns::is_like_an_address(&cells.address) => anyhow::bail!(
+        Err(_) if !words::is_like_an_address(&cells.address) => anyhow::bail!(
             "{:.40} is not a Lantern Pay address; delete any totals, notes and repeated headings",
             format!("{:?}", cells.address)
         ),

@@ -1,6 +1,6 @@
 //! A file's records, with their lines: which separator it has, and where its table begins.
 
-use crate::{columns::mentions_an_address, quotes::Watched, text::text_of};
+use crate::{quotes::Watched, text::text_of, words::mentions_an_address};
 use anyhow::{Result, bail, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
 use std::{

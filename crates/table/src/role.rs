@@ -1,8 +1,9 @@
 //! What a column that is not read says about its row's amount: its unit, its scale, its direction, or whether it is owed.
 
 use crate::{
-    columns::{Kind, plain, words},
+    row::Kind,
     units::{Words, is_among},
+    words::{plain, words},
 };
 use anyhow::{Result, bail, ensure};
 

@@ -1,9 +1,9 @@
 //! The lines above the heading. They are not read, so they must hold no row, and name no other money than the network's.
 
 use crate::{
-    columns::{is_a_whole_address, words},
     numbers::Money,
     units::{Words, is_among},
+    words::{is_a_whole_address, words},
 };
 use anyhow::{Result, bail, ensure};
 

@@ -15,10 +15,10 @@
 
 use crate::{
     disk::{DiskPressure, VotingReserve},
-    tuning::budget::{
-        ACCOUNT_BYTES, LARGE_BUDGET, PRIVATE_SHARE, SPARE_BYTES, TURNS_FOR_A_DOWNLOAD,
+    tuning::{
+        budget::{ACCOUNT_BYTES, LARGE_BUDGET, PRIVATE_SHARE, SPARE_BYTES},
+        checkpoint::{DOWNLOAD_AT_LOG_PERCENT, PATIENT_TURNS},
     },
-    tuning::checkpoint::DOWNLOAD_AT_LOG_PERCENT,
 };
 use lantern_protocol::{Millis, Parameters};
 
@@ -173,7 +173,7 @@ fn turns_before_going_over(demand: &DiskDemand) -> Option<u64> {
         _ if demand.is_vault_behind => demand.do_payments_wait.then_some(0),
         (true, _) => Some(0),
         (false, false) => Some(1),
-        (false, true) => Some(TURNS_FOR_A_DOWNLOAD),
+        (false, true) => Some(PATIENT_TURNS),
     }
 }
 

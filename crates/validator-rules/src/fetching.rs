@@ -11,12 +11,13 @@ mod blobs;
 
 pub use blobs::choose_blob;
 
-use crate::tuning::fetching::{
-    FETCH_BACKOFF, FETCH_TIMEOUT, FETCH_WINDOW, IDLE_FETCH_FACTOR, MAX_FETCHES, SLOW_FETCH,
-    UNREAD_TIMEOUT,
+use crate::tuning::{
+    ANSWER_TIMEOUT, MAX_RETRY,
+    fetching::{FETCH_WINDOW, IDLE_FETCH_FACTOR, MAX_FETCHES},
 };
+use lantern_core::{Backoff, FIRST_RETRY, LONGEST_WAIT};
 use lantern_protocol::{Digest, ValidatorId};
-use lantern_safety::Instant;
+use lantern_safety::{Duration, Instant};
 use std::collections::{BTreeSet, VecDeque};
 
 /// How much is wanted of a peer.
@@ -90,12 +91,12 @@ impl Fetch {
 
     /// Whether it is not slow yet.
     pub fn is_prompt(&self, now: Instant) -> bool {
-        now < self.at + SLOW_FETCH
+        now < self.at + FIRST_RETRY
     }
 
     /// Whether it has taken too long, whoever's fault that is.
     fn is_overdue(&self, now: Instant) -> bool {
-        now >= self.at + FETCH_TIMEOUT
+        now >= self.at + ANSWER_TIMEOUT
     }
 
     fn claims(&self) -> impl Iterator<Item = Digest> {
@@ -121,6 +122,12 @@ impl Supplier {
         self.fetches.back().filter(|fetch| !fetch.is_late)
     }
 
+    /// How long it is left alone, after delivering nothing.
+    fn pause(&self) -> Duration {
+        let (first, longest) = (FIRST_RETRY, MAX_RETRY);
+        Backoff { first, longest }.after(self.failures)
+    }
+
     fn window(&self) -> usize {
         self.window
             .clamp(*FETCH_WINDOW.start(), *FETCH_WINDOW.end())
@@ -128,14 +135,14 @@ impl Supplier {
 
     /// Only a hedge that follows soon on a prompt one asks for more than one thing.
     fn hedge_window(&self, now: Instant) -> usize {
-        let is_soon = now < self.hedge_at + FETCH_TIMEOUT;
+        let is_soon = now < self.hedge_at + ANSWER_TIMEOUT;
         (4 * self.hedged * usize::from(is_soon)).clamp(1, *FETCH_WINDOW.end())
     }
 
     fn begin(&mut self, asked: Asked, is_hedge: bool, at: Instant) -> &Fetch {
         if is_hedge {
             // Unless it is answered promptly, there is no other for a while.
-            (self.hedge_at, self.hedged) = (at + UNREAD_TIMEOUT, 0);
+            (self.hedge_at, self.hedged) = (at + LONGEST_WAIT, 0);
         }
         if self.fetches.len() == MAX_FETCHES {
             self.fetches.pop_front();
@@ -151,15 +158,13 @@ impl Supplier {
     }
 
     fn keeps_failing(&self) -> bool {
-        FETCH_BACKOFF.after(self.failures) == FETCH_BACKOFF.longest
+        self.pause() == MAX_RETRY
     }
 
     /// Failures are counted only until the backoff is at its longest, so that a few deliveries clear any record.
     fn fail(&mut self, now: Instant) {
         self.window = 0;
-        self.paused_until = self
-            .paused_until
-            .max(now + FETCH_BACKOFF.after(self.failures));
+        self.paused_until = self.paused_until.max(now + self.pause());
         self.failures += u32::from(!self.keeps_failing());
     }
 }
@@ -262,7 +267,7 @@ impl Scheduler {
             };
             let is_waiting = is_unread(peer, fetch.asked.id);
             fetch.has_waited |= is_waiting;
-            let is_excused = busy && is_waiting && now < fetch.at + UNREAD_TIMEOUT;
+            let is_excused = busy && is_waiting && now < fetch.at + LONGEST_WAIT;
             if !fetch.is_late && !is_excused {
                 fetch.is_late = true;
                 supplier.fail(now);
@@ -307,7 +312,7 @@ impl Scheduler {
         };
 
         // A hedge that is read in well under the timeout shows that we have the time for more.
-        if fetch.is_hedge && now < fetch.at + FETCH_TIMEOUT / 2 {
+        if fetch.is_hedge && now < fetch.at + ANSWER_TIMEOUT / 2 {
             (supplier.hedge_at, supplier.hedged) = (now, delivered);
         }
     }

@@ -28,11 +28,15 @@ use crate::{
     interface::Audience,
     net::Net,
     replica::{PeerClocks, Replica},
-    tuning::rejoin::{
-        CLOCK_INTERVAL, CLOCK_POLLS_KEPT, FOLLOW_TIMEOUT, MAX_FENCE_LEAD, QUARANTINE_SKEWS,
-        REPORT_INTERVAL, REPORT_TIMEOUT, TRUSTED_DISK_WAIT,
+    tuning::{
+        ANSWER_TIMEOUT,
+        rejoin::{
+            CLOCK_INTERVAL, CLOCK_POLLS_KEPT, MAX_FENCE_LEAD, QUARANTINE_SKEWS, REPORT_INTERVAL,
+            TRUSTED_DISK_WAIT,
+        },
     },
 };
+use lantern_core::FIRST_RETRY;
 use lantern_protocol::{
     Position, ValidatorId,
     wire::{ASK_SPELL, Phase, Report, Request, RequestError, Spell, Status},
@@ -370,7 +374,7 @@ impl Rejoin {
             || !replica.is_clock_limited()
             || replica.now().wall < replica.own_clock();
         let interval = if is_urgent {
-            REPORT_TIMEOUT
+            FIRST_RETRY
         } else {
             CLOCK_INTERVAL
         };
@@ -437,7 +441,7 @@ impl Rejoin {
             match progress {
                 Progress::Following { .. } => *progress = Progress::DONE,
                 Progress::Suspecting { id, ask_at } if now >= *ask_at => {
-                    *ask_at = now + REPORT_TIMEOUT;
+                    *ask_at = now + FIRST_RETRY;
                     net.ask_at_once(
                         replica,
                         peer,
@@ -492,7 +496,7 @@ impl Progress {
                     || (has_asked_for(replica, Duration::ZERO)
                         && replica.safety().may_ask_to_fence(peer));
                 if now >= *ask_at && is_time && !net.is_unread(peer, *id) {
-                    *ask_at = now + REPORT_TIMEOUT;
+                    *ask_at = now + FIRST_RETRY;
                     replica.log_own_fence();
                     net.ask(replica, Audience::One(peer), *id, question.request());
                 }
@@ -518,9 +522,9 @@ impl Progress {
                             in_doubt: was_in_doubt.then_some(*question),
                         },
                         Ok(Some(next)) => Self::asking(net, next, now + REPORT_INTERVAL),
-                        Err(ImpossibleLock) => Self::asking(net, afresh, now + REPORT_TIMEOUT),
+                        Err(ImpossibleLock) => Self::asking(net, afresh, now + FIRST_RETRY),
                     };
-                } else if follower.is_exhausted_since(peer, *since + FOLLOW_TIMEOUT)
+                } else if follower.is_exhausted_since(peer, *since + ANSWER_TIMEOUT)
                     || follower.cursor(peer).incarnation > report.position.incarnation
                 {
                     // Its feed ends short of that position. It lied, or has lost its disk since, and may do better now.

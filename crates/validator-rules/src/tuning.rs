@@ -12,7 +12,8 @@ pub const SYNC_INTERVAL: Duration = Duration(25);
 pub mod anchor {
     use super::Duration;
 
-    /// How often the holder swaps the row at least, and how often a process that wants it looks.
+    /// How often the holder swaps the row at least, and how often a process that wants it looks. A voter asks one peer as often
+    /// whether another process has its key. Such a process needs 7 s by default before it votes.
     pub const TOUCH_INTERVAL: Duration = Duration(1_000);
 
     /// A row is claimed once so many looks in a row have found it unchanged.
@@ -25,6 +26,13 @@ pub mod anchor {
 /// Timeouts stretch by the time that gateways' messages wait for us, since what we lack may be among them. But only by
 /// this much, or a flood could stop us catching up.
 pub const MAX_QUEUE_DELAY: Duration = Duration(3_000);
+
+/// How long a peer has to answer a fetch or a roll call, or to list its feed. After that, we go on without it. A late answer is
+/// still taken.
+pub const ANSWER_TIMEOUT: Duration = Duration(2_000);
+
+/// The wait between tries, of a fetch or of a stuck transfer, doubles up to this. It bounds the delay after a partition heals.
+pub const MAX_RETRY: Duration = Duration(8_000);
 
 /// The disk budget.
 pub mod budget {
@@ -41,9 +49,6 @@ pub mod budget {
 
     /// What is left to others on a file system that is smaller than the budget.
     pub const SPARE_BYTES: u64 = 256 << 20;
-
-    /// For how many turns a full validator hopes that its download will free the disk. A liar may be offering it.
-    pub const TURNS_FOR_A_DOWNLOAD: u64 = 4;
 }
 
 /// Starting from the disk.
@@ -98,9 +103,6 @@ pub mod replica {
     /// catch up.
     pub const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
 
-    /// A batch whose locks have all settled is forgotten after this long, when no gateway waits for its votes any more.
-    pub const KEEP_BATCH: Duration = Duration(11_000);
-
     /// The most transfers in the batches that are kept: 14 seconds of the full load.
     pub const MAX_BATCHED_TRANSFERS: usize = 2 << 20;
 
@@ -122,10 +124,6 @@ pub mod replica {
 
     /// The newest entries are listed by their certified sets, up to this many bytes of those. Older ones have only an id.
     pub const MAX_CERTIFIED_SET_BYTES: usize = 16 << 20;
-
-    /// The feed stays listed from this many checkpoints back. A peer that is downloading one, or has just installed it,
-    /// must not be made to start again because another has been made meanwhile.
-    pub const LISTED_CHECKPOINTS: usize = 4;
 
     /// A certificate that comes this soon after our vote shows that the network has no backlog.
     pub const PROMPT_CERTIFICATE: Duration = Duration(super::finish::MIN_LOCK_TIMEOUT.0 / 2);
@@ -168,14 +166,6 @@ pub mod net {
     /// A peer that has not answered for this long is taken to be out of reach. It is polled at least once a second.
     pub const SILENCE: Duration = Duration(1_500);
 
-    /// Batches are relayed only after this much silence. A peer may merely be busy, and to sign and send each batch a
-    /// second time would feed the overload.
-    pub const SILENCE_BEFORE_RELAYING_BATCHES: Duration = Duration(4_000);
-
-    /// A peer whose link is open is out of reach only after this much. It is almost surely busy, and a relayed copy
-    /// would wait in the same queue there, and make that longer. But a link may be open and carry next to nothing.
-    pub const SILENCE_ON_AN_OPEN_LINK: Duration = Duration(10_000);
-
     /// How many relays that are not listed gateways are remembered: as many as can be connected by default.
     pub const MAX_UNLISTED_RELAYS: usize = 256;
 
@@ -189,30 +179,12 @@ pub mod net {
 
 /// Asking peers for entries, blobs and pages of their logs.
 pub mod fetching {
-    use super::Duration;
-    use lantern_core::Backoff;
 
     /// So many fetches at once fill far links, and still leave time for votes. As many late ones are waited for at each peer.
     pub const MAX_FETCHES: usize = 8;
 
     /// A validator that is not voting has nothing better to do, and runs this many times as many fetches at once.
     pub const IDLE_FETCH_FACTOR: usize = 3;
-
-    /// After this long, a fetch no longer counts towards the number under way, so stalling peers cannot take every place.
-    pub const SLOW_FETCH: Duration = Duration(500);
-
-    /// After this long, what a fetch asked for may be asked of another peer. A late answer is still taken.
-    pub const FETCH_TIMEOUT: Duration = Duration(2_000);
-
-    /// Or after this long, while the answer waits in our own queue. It has a limit since a Byzantine peer can lengthen its
-    /// own answers' wait, by sending much else.
-    pub const UNREAD_TIMEOUT: Duration = Duration(10_000);
-
-    /// How long a peer that delivered nothing is left alone.
-    pub const FETCH_BACKOFF: Backoff = Backoff {
-        first: Duration(500),
-        longest: Duration(8_000),
-    };
 
     /// How many entries one fetch asks for. A peer starts at the least, so that a stall holds up little, and doubles it
     /// by delivering.
@@ -241,18 +213,12 @@ pub mod follow {
     /// How often a feed is polled though its list is full. It is half the silence after which a peer seems out of reach.
     pub const GLANCE_INTERVAL: Duration = Duration(super::net::SILENCE.0 / 2);
 
-    /// After this long, a poll is taken for lost.
-    pub const POLL_TIMEOUT: Duration = Duration(1_000);
-
     /// On an open link, a poll gets twice as long as the last one took, up to this. A busy peer would answer every copy.
     pub const LONGEST_POLL_TIMEOUT: Duration = Duration(6_000);
 
     /// An entry that a peer lists is most often on its way from a gateway. So it is fetched only after the usual delay
-    /// of a certificate, or this long if that is less.
+    /// of a certificate, or this long if that is less. But never after more than `PROMPT`, since senders can make certificates slow.
     pub const MIN_FETCH_DELAY: Duration = Duration(300);
-
-    /// Senders can make certificates slow, and must not be able to delay catching up by more than this.
-    pub const MAX_FETCH_DELAY: Duration = Duration(1_000);
 
     /// An unread answer's longer timeout holds only while answers keep us busy: while many wait, and for this long after a slow one has
     /// brought news. On a starved machine, the next may take seconds.
@@ -261,13 +227,6 @@ pub mod follow {
     /// The bytes a millisecond of fetched entries with no news that are remembered: once for all peers in common, and
     /// once again in equal parts. As many bytes of certified sets are, in equal parts. It bounds the memory that they take.
     pub const WASTE_PER_MILLI: u64 = 32 << 10;
-
-    /// A peer whose entries fill the room for parking gets one fetch, of one entry, this often. It is not cut off, since
-    /// its next entry may be the one that the others wait for.
-    pub const CROWDING_PAUSE: Duration = Duration(2_000);
-
-    /// How often a feed's certified sets are judged. Each time goes over its whole list.
-    pub const JUDGE_INTERVAL: Duration = Duration(50);
 
     /// Judging stops once it has found this many entries that must be fetched, since those will change the verdicts.
     pub const MAX_WANTED: usize = 64;
@@ -335,9 +294,6 @@ pub mod finish {
     /// The timeout grows in a backlog, but only to this, so that no sender can put off finishing for ever.
     pub const MAX_LOCK_TIMEOUT: Duration = Duration(5_000);
 
-    /// The wait between an account's first few tries, at the least timeout. A try takes two round trips across the world.
-    pub const FIRST_RETRY: Duration = Duration(500);
-
     /// The wait doubles only after this many tries, since a few may be lost to Byzantine collectors.
     pub const TRIES_BEFORE_BACKOFF: u32 = 3;
 
@@ -345,10 +301,11 @@ pub mod finish {
     /// so many in a row about once in five million times.
     pub const TRIES_BEFORE_FAILING: u32 = 7;
 
-    /// The longest wait between tries, which bounds the delay after a partition heals.
-    pub const MAX_RETRY: Duration = Duration(8_000);
+    /// An account is tried often for about this long, which is more than any two tries are apart. So long after a collector's batch, payments
+    /// still count as failing. And a frozen account's lock counts against whoever left it for so long.
+    pub const TRIED_FOR: Duration = Duration(10_000);
 
-    /// The same for a frozen account, whose lock will probably never settle.
+    /// The longest wait between tries of a frozen account, whose lock will probably never settle.
     pub const MAX_RETRY_FROZEN: Duration = Duration(600_000);
 
     /// While nothing settles, a holder tries one account at least this often. Nothing else would show that a quorum is back.
@@ -358,10 +315,7 @@ pub mod finish {
     /// region, and reads wait for them, so the farthest holders are left for its next batch.
     pub const GATHER_DELAY: Duration = Duration(40);
 
-    /// How long a collector waits for votes that may cover more, before sending a certificate that covers a part.
-    pub const LINGER: Duration = Duration(200);
-
-    /// Once it has sent so many for one batch, it waits this long. Byzantine voters can each add a little, and every peer
+    /// Once a collector has sent so many certificates for one batch, it waits this long for votes that cover more. Byzantine voters can each add a little, and every peer
     /// charges for the whole certificate again.
     pub const PROMPT_CERTIFICATES: u32 = 2;
     pub const LONG_LINGER: Duration = Duration(1_500);
@@ -370,11 +324,9 @@ pub mod finish {
     /// payment. And peers limit what each may ask of them, so a larger batch would hold up the collector's polls.
     pub const MAX_COLLECTED: usize = 1_024;
 
-    /// A batch that a majority takes longer than this to answer has probably put us in debt at our peers, and our polls wait
-    /// behind it. The collector's window then shrinks in proportion.
-    pub const SLOW_ROUND: Duration = Duration(1_000);
-
-    /// But no smaller than this, divided by `f`, which peers let us repay within a second. A round may be slow for other reasons.
+    /// A batch that a majority takes longer than `PROMPT` to answer has probably put us in debt at our peers, and our polls wait
+    /// behind it. The collector's window then shrinks in proportion. But no smaller than this, divided by `f`, which peers let
+    /// us repay within a second. A round may be slow for other reasons.
     pub const ALWAYS_AFFORDABLE: usize = 2_048;
 
     /// How many proofs a collector sends to everyone in a period. Each costs every peer two signatures to check, and forty a
@@ -402,15 +354,6 @@ pub mod leftovers {
     /// How long a lock counts at most, times `f`. One that is open for longer may never settle, and others may share the address.
     /// But one caller can leave other locks at each validator, and they are finished no faster for there being more validators.
     pub const COUNT_FOR: Duration = Duration(60_000);
-
-    /// The same if its account is frozen: for as long as it is tried often.
-    pub const FROZEN_COUNT_FOR: Duration = Duration(10_000);
-
-    /// How often one address's locks are counted, at most. Each time may go over thousands.
-    pub const COUNT_INTERVAL: Duration = Duration(50);
-
-    /// How often the addresses that have left nothing are forgotten.
-    pub const SWEEP_INTERVAL: Duration = Duration(1_000);
 }
 
 /// The locks that peers bring, and those that are taken while short of room.
@@ -424,15 +367,9 @@ pub mod intake {
     /// tries, a payment still takes under 30 s.
     pub const SHORT_BEFORE_RESERVE: Duration = Duration(15_000);
 
-    /// For how long after a collector's batch we take it that payments are failing. It is longer than tries are apart.
-    pub const NEEDED_FOR: Duration = Duration(10_000);
-
     /// The transfers a millisecond that listed gateways get votes on from the voting reserve, and again all strangers. With the
     /// default budget, that makes it last for over ten turns.
     pub const RESERVE_PER_MILLI: u64 = 5;
-
-    /// How far ahead of that pace they may get.
-    pub const RESERVE_BURST: Duration = Duration(1_000);
 }
 
 /// Quorum reads.
@@ -444,16 +381,10 @@ pub mod reads {
     /// collectors get a quorum's votes.
     pub const FIRST_TRY_OF_FROZEN: Duration = Duration(1_000);
 
-    /// Those votes may all be on other accounts, as when a partition ends. The try then goes on, but only for this long, since
-    /// a validator that refuses collectors' batches never learns what was in them.
-    pub const LONGEST_FIRST_TRY: Duration = Duration(30_000);
-
-    /// Nor does it go on among more than this many, or a flood of freezes would hold reads up. A hundred validators try that
+    /// Those votes may all be on other accounts, as when a partition ends. The try then goes on for as long as a read can last.
+    /// But not among more than this many, or a flood of freezes would hold reads up. A hundred validators try that
     /// many in about three seconds.
     pub const MAX_FIRST_TRIES: usize = 1_024;
-
-    /// A read's results are at least this far apart, since each costs a tree, and liars can make each cover a little more.
-    pub const PART_INTERVAL: Duration = Duration(50);
 
     /// The room for reads, counted in queries. Listed gateways have this much together, and so has everyone else.
     pub const ROOM: usize = 1 << 18;
@@ -490,9 +421,6 @@ pub mod rejoin {
     /// Each of those answers also says whether the peer votes. That is believed until two more have been missed.
     pub const PEERS_WORD_LASTS: Duration = Duration(3 * CLOCK_INTERVAL.0);
 
-    /// How often a voter asks one peer whether another process has its key. Such a process needs 7 s by default before it votes.
-    pub const LOOKOUT_INTERVAL: Duration = Duration(1_000);
-
     /// How long peers have to report to a validator whose operator has set `trust_disk`. They may yet make up for that word
     /// being wrong. Without it, a doubt waits for them however long they take.
     pub const TRUSTED_DISK_WAIT: Duration = Duration(3_000);
@@ -509,10 +437,7 @@ pub mod rejoin {
     pub const CLOCK_POLLS_KEPT: usize = 8;
 
     /// How long to wait for a report before asking again.
-    pub const REPORT_TIMEOUT: Duration = Duration(500);
-
-    /// A feed that has not reached its report's position after this long never will. Every feed is polled sooner.
-    pub const FOLLOW_TIMEOUT: Duration = Duration(2_000);
+    pub const REPORT_TIMEOUT: Duration = lantern_core::FIRST_RETRY;
 
     /// The least time between two reports to one peer, since each takes a pass over every lock.
     pub const REPORT_INTERVAL: Duration = Duration(100);
@@ -525,9 +450,9 @@ pub mod checkpoint {
     /// The most entries, or parked accounts, in a cut. Both lists then fit in a frame.
     pub const MAX_LISTED: usize = 65_536;
 
-    /// A peer's cut is taken up only if our log has this share of the size at which a checkpoint is due. Otherwise
-    /// Byzantine proposers could make an idle network write out its ledger in each of their turns.
-    pub const TAKE_CUT_AT_LOG_PERCENT: u64 = 25;
+    /// A state has a fixed cost, which is not paid for less than this share of the log at which a checkpoint is due. So Byzantine
+    /// proposers cannot make an idle network write out its ledger in each of their turns, and a short lag is fetched.
+    pub const WORTHWHILE_LOG_PERCENT: u64 = 25;
 
     /// A validator whose log is this large, in percent of the size at which a checkpoint is due, asks for one. A sender
     /// can make one log grow hundreds of times faster than the rest, so the others may see no need.
@@ -540,24 +465,17 @@ pub mod checkpoint {
     /// A log that has never been pruned, and is no larger than this, is not why a validator is short of room.
     pub const EMPTY_LOG_BYTES: u64 = 4 << 10;
 
-    /// While a quorum seems able to vote, a request counts only if our snapshot has not moved for this many turns. That bounds
-    /// what a Byzantine one costs.
-    pub const TURNS_BETWEEN_REQUESTS: u64 = 4;
+    /// For how many turns a checkpoint is hoped for, our own or one that we download, before a dearer remedy. That bounds what a
+    /// liar costs who offers one, or asks for one. Feeds stay listed from as many checkpoints back, so that no download that
+    /// is still hoped for must start again.
+    pub const PATIENT_TURNS: u64 = 4;
 
-    /// How long peers have to answer a roll call. It is several round trips across the world.
-    pub const ROLL_CALL_TIMEOUT: Duration = Duration(2_000);
-
-    /// For how many turns a request stands. It is repeated in each, so one may be late.
+    /// For how many turns a request stands. It is repeated in each, so one may be late. If peers' requests have stood for so long
+    /// in vain, we ask too.
     pub const REQUEST_LASTS_TURNS: u64 = 2;
-
-    /// After peers' requests have made a checkpoint due for this many turns, and none has come, we ask too.
-    pub const TURNS_BEFORE_JOINING_REQUEST: u64 = 2;
 
     /// How many shards a build may fall behind its pace before it stops yielding the processor to votes.
     pub const BUILD_SLACK_SHARDS: usize = 32;
-
-    /// With no new blob for this long, look for another checkpoint. It is three fetches' timeouts.
-    pub const DOWNLOAD_TIMEOUT: Duration = Duration(6_000);
 
     /// How long a checkpoint that few peers show is tried at first, if another is on show. It is what each Byzantine peer
     /// can cost, so it is short. A download that needs longer gets twice as long each time.
@@ -575,16 +493,7 @@ pub mod checkpoint {
     /// So many missing receipts earn their peer, and that wait, another millisecond.
     pub const BACKFILL_PER_MILLI: u64 = 5;
 
-    /// For how many turns we hope to make a checkpoint of our own, before we download one for want of a few peers' feeds.
-    pub const TURNS_BEFORE_DOWNLOAD: u64 = 4;
-
     /// Download a peer's checkpoint once our log is this large, in percent of the size at which one is due. One missed
     /// checkpoint stays below it, since up to `f` validators may miss the same one.
     pub const DOWNLOAD_AT_LOG_PERCENT: u64 = 350;
-
-    /// Installing has a fixed cost, so it never replaces fetching less than this share of a checkpoint's worth of log.
-    pub const FAR_BEHIND_LOG_PERCENT: u64 = 25;
-
-    /// About what one account takes in a chunk.
-    pub const ACCOUNT_BYTES: u64 = 40;
 }

@@ -11,14 +11,16 @@
 
 mod address;
 mod listing;
+mod packer;
 mod parcel;
 mod splice;
 mod splicer;
 mod transport;
 
 pub use address::VaultAddress;
+pub use packer::Packer;
 pub use parcel::Parcel;
-pub use splice::{Packer, Splice};
+pub use splice::Splice;
 pub use splicer::Splicer;
 
 use address::Place;

@@ -2,7 +2,7 @@
 
 use super::{DESCRIPTORS, balances::Balances, descriptor::Descriptor};
 use crate::{
-    options::{create_folder, create_json, read_json},
+    files::{create_folder, create_json, read_json},
     output::Output,
     table::Money,
 };

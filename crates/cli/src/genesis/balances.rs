@@ -1,7 +1,7 @@
 //! Opening balances: from a CSV file, in any order, to the blobs of a state.
 
 use crate::{
-    options::cannot_write,
+    files::cannot_write,
     output::Output,
     table::{self, Kind, Money},
 };

@@ -1,6 +1,6 @@
 //! Descriptors. The signature shows that the operator holds the key, and means it for this network.
 
-use crate::{options::write_json, output::Output};
+use crate::{files::write_json, output::Output};
 use anyhow::{Result, ensure};
 use lantern_net::KeyFile;
 use lantern_protocol::{Address, Backend, Claim, Invalid, Member, Signature, encode};

@@ -2,7 +2,8 @@
 
 use super::balances::unspendable;
 use crate::{
-    options::{FolderOptions, cannot_write},
+    files::cannot_write,
+    options::FolderOptions,
     output::{Incomplete, Output},
     prose,
 };

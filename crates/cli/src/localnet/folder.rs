@@ -1,7 +1,7 @@
 //! A localnet's folder: `network/`, `validators/N/`, `gateways/N/`, `history/` and `wallets/NAME/`. All keys are test keys.
 
 use super::reach::Reach;
-use crate::{genesis::balances::Balances, options::create_folder, output::Output};
+use crate::{files::create_folder, genesis::balances::Balances, output::Output};
 use anyhow::{Result, ensure};
 use lantern_client::Phrase;
 use lantern_net::{KeyFile, NetworkFolder, Peers};

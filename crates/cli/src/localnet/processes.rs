@@ -1,7 +1,7 @@
 //! The servers of a localnet. Each stops when its standard input closes, so none outlives its parent,
 //! even one that is killed.
 
-use crate::options::cannot_write;
+use crate::files::cannot_write;
 use anyhow::{Context as _, Result};
 use rustix::process::{Signal, getpid, kill_process};
 use std::{

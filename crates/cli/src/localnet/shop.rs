@@ -5,7 +5,7 @@ use super::{
     reach::{Reach, qr_code},
 };
 use crate::{
-    options::{create_json, read_json},
+    files::{create_json, read_json},
     output::Output,
 };
 use anyhow::Result;

@@ -1,7 +1,7 @@
 //! `lantern roster describe`: an operator signs where their seat is to be, and which key is to hold it.
 
 use super::survey::Survey;
-use crate::{options::write_json, output::Output, validator};
+use crate::{files::write_json, output::Output, validator};
 use anyhow::{Context as _, Result, bail, ensure};
 use lantern_net::{KeyFile, NetworkFolder};
 use lantern_node::Config;

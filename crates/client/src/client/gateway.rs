@@ -1,6 +1,6 @@
 //! One gateway, over HTTP. Whatever it sends is bounded in size, and none of it is checked here.
 
-use super::{connections::Connections, record::Record, rosters::Follower};
+use super::{connections::Connections, follower::Follower, record::Record};
 use crate::{Error, Hint, UrlKind};
 use lantern_protocol::{
     Equivocation, Receipt, SignedTransfer,

@@ -5,8 +5,8 @@
 
 use super::{
     Client, Counted,
+    follower::Follower,
     gateway::{Gateway, Miss},
-    rosters::Follower,
 };
 use crate::Error;
 use lantern_protocol::{

@@ -5,36 +5,12 @@
 
 use super::{
     Client,
+    follower::Follower,
     gateway::{Gateway, Miss},
 };
 use lantern_protocol::{Invalid, Network, ProvedRoster, Verified, Verify, api::RosterList};
 use reqwest::StatusCode;
-use std::{
-    fmt,
-    sync::{Arc, OnceLock},
-};
 use tokio::sync::Notify;
-
-/// A client's network, and who is told when its keys have changed.
-pub(super) struct Follower {
-    pub network: Arc<Network>,
-    keeper: OnceLock<Keeper>,
-}
-
-type Keeper = Box<dyn Fn(&Network) + Send + Sync>;
-
-impl Follower {
-    pub fn new(network: Arc<Network>) -> Arc<Self> {
-        let keeper = OnceLock::new();
-        Arc::new(Self { network, keeper })
-    }
-}
-
-impl fmt::Debug for Follower {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("Follower")
-    }
-}
 
 impl Client {
     /// Calls `keep` whenever this client has learnt that keys have changed. It should save [`Network::rosters`], as

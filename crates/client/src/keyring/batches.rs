@@ -1,21 +1,17 @@
 //! Gathers the reads and the transfers of payments that run at once. A batch leaves at once if none has left just before,
 //! and never waits for an earlier one to end.
 
-use super::{Keyring, lock, outbox};
+use super::{Keyring, PACE, lock, outbox};
 use crate::{Error, Hint, client::Streamed};
 use lantern_protocol::{Address, Balance, SignedTransfer};
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex, Weak},
-    time::Duration,
 };
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until},
 };
-
-/// The least time between two batches. Each costs a request, and a quorum's signatures to check.
-pub const PACE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Batches {

@@ -3,7 +3,8 @@
 //! A deposit is stored with the place at which its indexer was left, and later screened, and then given the next number
 //! in the stream. Each number has a running hash, so a cursor fits only a stream that had the very same deposits before it.
 
-use super::store::{column, keep, next_bundle, receipt_in};
+use super::store::{keep, next_bundle, receipt_in};
+use crate::column::column;
 use lantern_protocol::{Balance, Bundle, Digest, Receipt, Slot, Transfer, encode};
 use rusqlite::{Connection, OptionalExtension as _, Result, Row, params};
 use std::collections::HashMap;

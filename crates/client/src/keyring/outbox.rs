@@ -1,8 +1,8 @@
 //! The keyring's outbox: a row for each slot of which it knows, in any account. That is the certified transfer if it has
 //! a receipt, and else the one that it signed. Every question costs a few look-ups, however long the history.
 
-use super::store::{column, keep, next_bundle, receipt_in};
-use crate::{Fate, Sent};
+use super::store::{keep, next_bundle, receipt_in};
+use crate::{Fate, Sent, column::column};
 use lantern_protocol::{
     Address, Bundle, Digest, Lane, Receipt, Reference, SignedTransfer, Transfer, encode,
 };

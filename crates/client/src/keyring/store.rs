@@ -1,11 +1,10 @@
 //! A SQLite file with a thread of its own. All the work that waits when it is free shares one transaction, and so one
 //! sync. No caller hears anything before that has ended. Work is done in the order asked, even if its caller has gone.
 
-use crate::Error;
-use borsh::BorshDeserialize;
-use lantern_protocol::{Address, Bundle, Receipt, decode, encode};
+use crate::{Error, column::column};
+use lantern_protocol::{Address, Bundle, Receipt, encode};
 use lantern_wallet_rules::PATIENCE;
-use rusqlite::{Connection, Result, Row, types::Type};
+use rusqlite::{Connection, Result, Row};
 use std::{
     fs::{File, TryLockError},
     io,
@@ -156,16 +155,10 @@ fn take_lock(path: &Path) -> Result<File, Error> {
         match file.try_lock() {
             Ok(()) => return Ok(file),
             Err(TryLockError::Error(error)) => return Err(failed(error)),
-            Err(_) if began.elapsed() < PATIENCE => thread::sleep(super::batches::PACE),
+            Err(_) if began.elapsed() < PATIENCE => thread::sleep(super::PACE),
             Err(_) => return Err(Error::InUse(path.parent().unwrap_or(path).into())),
         }
     }
-}
-
-/// A column that holds canonical bytes.
-pub fn column<T: BorshDeserialize>(row: &Row<'_>, index: usize) -> Result<T> {
-    decode(row.get_ref(index)?.as_blob()?)
-        .map_err(|error| rusqlite::Error::FromSqlConversionFailure(index, Type::Blob, error.into()))
 }
 
 /// The id under which [`keep`] will store the next bundle.

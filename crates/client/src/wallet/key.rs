@@ -8,7 +8,7 @@
 use super::{
     Wallet,
     pending::held,
-    seal::{Sealer, appointment, is_genuine},
+    sealer::{Sealer, appointment, is_genuine},
 };
 use crate::Error;
 use lantern_protocol::{

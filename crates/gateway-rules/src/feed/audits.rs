@@ -63,7 +63,7 @@ impl Feed {
             .count();
         let due = match subscriber.audited {
             None if subscriber.has_new_loss => subscriber.started,
-            None => subscriber.started + tuning::QUICK_AUDIT,
+            None => subscriber.started + tuning::quick_audit(),
             Some(last) if subscriber.needs_audit => last,
             Some(last) if lacking > faults && subscriber.has_new_loss => last,
             Some(last) if lacking > faults => last + tuning::AUDIT_INTERVAL,

@@ -4,7 +4,7 @@
 //! there are, a validator has one poll at a time for them. One that is late is made again, but the first stays awaited.
 //! Otherwise a gateway that took too long over each page would drop them all, and never get on.
 
-use crate::{Ticket, context::RequestId, tuning::feed as tuning};
+use crate::{Ticket, ids::RequestId, tuning::STALLED_AFTER};
 use lantern_protocol::{Position, wire::MAX_WATCHED};
 use lantern_safety::Instant;
 use std::collections::BTreeMap;
@@ -102,7 +102,7 @@ impl Holes {
     }
 
     pub fn asked(&mut self, poll: Poll) {
-        self.paused_until = poll.asked + tuning::POLL_TIMEOUT;
+        self.paused_until = poll.asked + STALLED_AFTER;
         self.polls.truncate(1);
         self.polls.push(poll);
     }

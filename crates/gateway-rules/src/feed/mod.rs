@@ -38,7 +38,8 @@ mod vouches;
 
 use super::{
     Client, Cursor, Effect, Failure, Ticket,
-    context::{Context, RequestId},
+    context::Context,
+    ids::RequestId,
     reads::Reads,
     tuning::{cost, feed as tuning, quorum_calls::CALLER_TIMEOUT},
 };
@@ -389,7 +390,7 @@ impl Feed {
             .get_mut(ticket)
             .expect("only a subscriber has a heartbeat");
         let is_judged_soon =
-            (subscriber.audited).is_some_and(|at| context.now < at + tuning::QUICK_AUDIT);
+            (subscriber.audited).is_some_and(|at| context.now < at + tuning::quick_audit());
         let interval = if is_judged_soon {
             tuning::AUDITED_HEARTBEAT_INTERVAL
         } else {

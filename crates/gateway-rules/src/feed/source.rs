@@ -15,10 +15,12 @@ use super::{
 };
 use crate::{
     Client, Ticket,
-    context::{Context, RequestId},
+    context::Context,
     cursor::Place,
-    tuning::feed as tuning,
+    ids::RequestId,
+    tuning::{STALLED_AFTER, feed as tuning, peers::URGENT_POLL_INTERVAL},
 };
+use lantern_core::FIRST_RETRY;
 use lantern_protocol::{
     Bundle, Millis, Position, ValidatorId,
     wire::{Notices, Payments, Reply, Request},
@@ -360,7 +362,7 @@ impl FeedSource {
             from: self.as_asked(from),
         };
         context.ask_again(id, vec![self.validator], request);
-        let again = now + tuning::POLL_TIMEOUT;
+        let again = now + STALLED_AFTER;
         self.watch = Watch::Asked { id, at, again };
     }
 
@@ -562,15 +564,15 @@ impl FeedSource {
                     self.take_old_notices(subscribers, id, &page);
                     self.backlog.pause_until(now + tuning::FAST_POLL_INTERVAL);
                 } else {
-                    self.wants_turn = Some(now + tuning::SLOW_NOTICE_DELAY);
+                    self.wants_turn = Some(now + FIRST_RETRY);
                     self.old_news = Some((id, page));
                 }
             }
-            _ if is_due => self.due.pause_until(now + tuning::SLOW_PAUSE),
-            _ if is_backlog => self.backlog.pause_until(now + tuning::SLOW_PAUSE),
+            _ if is_due => self.due.pause_until(now + URGENT_POLL_INTERVAL),
+            _ if is_backlog => self.backlog.pause_until(now + URGENT_POLL_INTERVAL),
             (Reply::Notices(page), &Watch::Asked { at, .. }) => {
                 let grace = match role {
-                    Role::Slow => tuning::SLOW_NOTICE_DELAY,
+                    Role::Slow => FIRST_RETRY,
                     _ => tuning::FAST_POLL_INTERVAL * 2,
                 };
                 self.watch = Watch::Answered {
@@ -581,7 +583,7 @@ impl FeedSource {
                 };
                 self.review_notices(now, role, subscribers);
             }
-            _ => self.watch = Watch::PausedUntil(now + tuning::SLOW_PAUSE),
+            _ => self.watch = Watch::PausedUntil(now + URGENT_POLL_INTERVAL),
         }
         Vec::new()
     }
@@ -754,7 +756,7 @@ impl FeedSource {
         let pause = if role != Role::Slow {
             Duration((shared.bytes / tuning::FAST_BYTES_PER_MILLI) as u64)
         } else {
-            Duration((shared.bytes / tuning::SLOW_BYTES_PER_MILLI) as u64) + tuning::SLOW_PAUSE
+            Duration((shared.bytes / tuning::SLOW_BYTES_PER_MILLI) as u64) + URGENT_POLL_INTERVAL
         };
         holes.pause_until(now + pause);
 

@@ -8,9 +8,11 @@
 //! answer, of twice the time that it took, so that such pages cannot keep the supplier late.
 
 use crate::{
-    context::{Context, RequestId},
-    tuning::feed as tuning,
+    context::Context,
+    ids::RequestId,
+    tuning::{STALLED_AFTER, feed as tuning},
 };
+use lantern_core::FAR_ROUND_TRIP;
 use lantern_protocol::ValidatorId;
 use lantern_safety::Instant;
 use std::collections::BTreeMap;
@@ -26,9 +28,9 @@ pub struct Turns {
 
 impl Turns {
     pub fn is_free(&mut self, now: Instant) -> bool {
-        (self.open).retain(|&(.., asked)| now < asked + tuning::POLL_TIMEOUT);
+        (self.open).retain(|&(.., asked)| now < asked + STALLED_AFTER);
         let doublings = self.open.len().saturating_sub(1);
-        let turn = tuning::FETCH_TURN * (1 << doublings);
+        let turn = FAR_ROUND_TRIP * (1 << doublings);
         now >= self.rest_until && (self.open.last()).is_none_or(|&(.., asked)| now >= asked + turn)
     }
 
@@ -61,7 +63,7 @@ impl Turns {
     pub fn end(&mut self, now: Instant, poll: (ValidatorId, RequestId)) {
         let mut ended = (self.open).extract_if(.., |&mut (to, id, _)| (to, id) == poll);
         if let Some((.., asked)) = ended.next() {
-            self.rest_until = now + (now - asked).min(tuning::FETCH_TURN) * 2;
+            self.rest_until = now + (now - asked).min(FAR_ROUND_TRIP) * 2;
         }
     }
 }

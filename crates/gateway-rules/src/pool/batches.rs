@@ -4,12 +4,8 @@ use super::{
     Pool,
     sender::{Sender, SentRun, State},
 };
-use crate::{
-    Client,
-    context::{Context, RequestId},
-    queue::Places,
-    tuning::pool as tuning,
-};
+use crate::{Client, context::Context, ids::RequestId, queue::Places};
+use lantern_core::SWEEP_INTERVAL;
 use lantern_protocol::{MAX_BATCH, MAX_RUN, SignedTransfer, Slot, api::Code};
 use lantern_safety::Duration;
 use std::collections::BTreeSet;
@@ -109,7 +105,7 @@ impl Pool {
                     continue;
                 }
                 (runs.to_clear).push((sender.owner.client, slot, is_stalled || sender.has_rival));
-                let until = now + tuning::SWEEP_INTERVAL;
+                let until = now + SWEEP_INTERVAL;
                 self.schedule.set_state(sender, State::BackingOff { until });
                 continue;
             }

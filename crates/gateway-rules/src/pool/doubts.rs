@@ -14,8 +14,9 @@
 //! the owner's last word on its slot, so it takes the place of the payment, which is then handed the call-off.
 
 use super::{Pooled, sender::Sender, sendings::Sendings};
-use crate::{Effect, Failure, SiblingMessage, context::Context, tuning::pool as tuning};
+use crate::{Effect, Failure, SiblingMessage, context::Context, tuning::MAX_LET_GO};
 use hashlink::LruCache;
+use lantern_core::ROUND_LIFETIME;
 use lantern_protocol::{SignedTransfer, Slot, Transfer};
 use lantern_safety::Instant;
 use lantern_wallet_rules::calls_off;
@@ -48,14 +49,14 @@ impl Spell {
             self.had_no_voters = context.now;
         }
         context.peers.had_no_locks_since(self.forgot)
-            || context.now >= self.had_no_voters + tuning::WARY_FOR
+            || context.now >= self.had_no_voters + ROUND_LIFETIME
     }
 }
 
 impl Doubts {
     pub fn new(context: &Context) -> Self {
         Self {
-            let_go: LruCache::with_hasher(tuning::MAX_LET_GO, context.hasher()),
+            let_go: LruCache::with_hasher(MAX_LET_GO, context.hasher()),
             has_overflowed: false,
             own: Some(Spell::beginning(context.now)),
             for_siblings: None,

@@ -7,9 +7,10 @@ use super::{
 use crate::{
     Failure,
     context::Context,
-    siblings::SiblingId,
-    tuning::{CHORES_AT_ONCE, pool as tuning},
+    ids::SiblingId,
+    tuning::{CHORES_AT_ONCE, pool as tuning, quorum_calls::CALLER_TIMEOUT},
 };
+use lantern_core::SWEEP_INTERVAL;
 use lantern_protocol::{Lane, Slot, api::Code};
 use lantern_safety::Instant;
 use std::cmp::Reverse;
@@ -63,22 +64,22 @@ impl Pool {
         let now = context.now;
         if !context.siblings.has_voters() {
             // Its siblings may have had none either.
-            self.next_reclaim = now + tuning::RECLAIM_AFTER;
+            self.next_reclaim = now + CALLER_TIMEOUT;
         }
         if now < self.next_reclaim || !context.siblings.is_passing() {
             return;
         }
         self.next_reclaim = now
             + if has_backlog {
-                tuning::RECLAIM_AFTER
+                CALLER_TIMEOUT
             } else {
-                tuning::SWEEP_INTERVAL
+                SWEEP_INTERVAL
             };
 
         // With no backlog of our own, a second vote costs less than a wait at a home that may be slow.
         let patience = match context.siblings.is_busy(now) {
-            true => tuning::RECLAIM_AFTER,
-            false => tuning::SWEEP_INTERVAL,
+            true => CALLER_TIMEOUT,
+            false => SWEEP_INTERVAL,
         };
         let is_overdue = |sender: &Sender| {
             let State::Away { home, .. } = sender.state else {

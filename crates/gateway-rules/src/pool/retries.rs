@@ -6,10 +6,7 @@ use super::{
     stall::Next,
 };
 use crate::{
-    Client,
-    context::{Context, RequestId},
-    queue::Places,
-    round::FailedRun,
+    Client, context::Context, ids::RequestId, queue::Places, round::FailedRun,
     tuning::flow::CALM_INTERVAL,
 };
 use lantern_protocol::{BASE_DEPTH, Lane, Slot, api::Code};

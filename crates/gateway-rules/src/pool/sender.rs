@@ -3,15 +3,15 @@
 use super::{
     Submitter,
     sendings::{Rival, Sendings},
-    stall::Stall,
-    turns::Rest,
+    stalled::Stall,
 };
 use crate::{
     Client, Ticket,
     clients::Owner,
-    context::{Context, RequestId},
+    context::Context,
+    ids::{RequestId, SiblingId},
     queue::Places,
-    siblings::{Passed, SiblingId},
+    sibling_message::Passed,
     tuning::{overload::STALE_AFTER, pool as tuning},
 };
 use lantern_protocol::{BASE_DEPTH, Lane, MAX_RUN, SignedTransfer, Slot, api::QueueCause};
@@ -173,6 +173,22 @@ pub struct Sender {
     pub contest: Option<Box<Contest>>,
     /// How often its run has begun with a slot that was said to be settled.
     settled_runs: u32,
+}
+
+/// A sender's turn among accounts.
+#[derive(Clone, Copy)]
+pub struct Rest {
+    pub since: Instant,
+    /// When it came, or was last served. Only its account's rest makes its turn earlier.
+    pub began: Instant,
+}
+
+impl Rest {
+    /// That of a sender that comes or is served at this time.
+    pub fn beginning(began: Instant) -> Self {
+        let since = began;
+        Self { since, began }
+    }
 }
 
 impl Sender {

@@ -7,39 +7,19 @@
 //!   the transfer came, even one that nobody delivered.
 //! - Every validator that we may have sent it to has refused that try. Any other could still lock it, and so have it paid.
 
-use super::{Pooled, sender::Sender};
+use super::{
+    Pooled,
+    sender::Sender,
+    stalled::{FundsRead, Stall},
+};
 use crate::{
-    Client, Failure,
+    Failure,
     context::Context,
     round::FailedRun,
-    tuning::{pool as tuning, reads::CALLER_TIMEOUT},
+    tuning::{STALLED_AFTER, reads::CALLER_TIMEOUT},
 };
-use lantern_protocol::{Address, Lane, Transfer, api::Code};
+use lantern_protocol::{Address, Transfer, api::Code};
 use lantern_safety::{Duration, Instant};
-
-pub struct Stall {
-    pub since: Instant,
-    pub failures: u32,
-    /// Whether it has been told "not yet" since a round last had no quorum.
-    was_refused: bool,
-    /// How long its latest round took.
-    took: Duration,
-    /// The best reason known, and the sequence that it was given for.
-    failure: Failure,
-    sequence: u64,
-    /// Whose stalled transfers these count among, and how many.
-    charged: Option<(Client, usize)>,
-    /// The read that it has asked for, and when that ended.
-    read: Option<(FundsRead, Option<Instant>)>,
-}
-
-/// A quorum read, which a sender needs before it is told that `account` lacks money.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct FundsRead {
-    pub sender: Lane,
-    pub account: Address,
-    asked: Instant,
-}
 
 /// What follows from a run that fell short.
 pub enum Next {
@@ -143,7 +123,7 @@ impl Sender {
         // A conflict stays true. But "not yet" is true only of the round that said it, and its time is no part of an outage's.
         let has_lapsed = is_not_yet(stall.failure.code);
         // The hold may be shorter than every round, and would then never end.
-        let usual = (stall.took * 2).min(tuning::LONGEST_USUAL_ROUND);
+        let usual = (stall.took * 2).min(STALLED_AFTER);
         stall.took = now - sent;
         let is_old = stall.took >= usual.max(Duration(context.settings.refused_hold_ms));
         let begins = is_not_yet(verdict.failure.code) && (is_old || !stall.was_refused);

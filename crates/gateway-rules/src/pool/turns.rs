@@ -5,14 +5,14 @@
 use super::{
     Pool,
     schedule::Schedule,
-    sender::{Sender, State},
+    sender::{Rest, Sender, State},
 };
 use crate::{
     clients::{Checking, Owner},
     context::Context,
 };
 use lantern_protocol::SignedTransfer;
-use lantern_safety::{Duration, Instant};
+use lantern_safety::Duration;
 
 impl Pool {
     /// How many of `transfers` the owner may add.
@@ -41,22 +41,6 @@ impl Pool {
         });
         let spare = clients.room(*now, owner, capacity + capacity / 8, checking);
         spare.min(has_rested.into())
-    }
-}
-
-/// A sender's turn among accounts.
-#[derive(Clone, Copy)]
-pub struct Rest {
-    pub since: Instant,
-    /// When it came, or was last served. Only its account's rest makes its turn earlier.
-    began: Instant,
-}
-
-impl Rest {
-    /// That of a sender that comes or is served at this time.
-    pub fn beginning(began: Instant) -> Self {
-        let since = began;
-        Self { since, began }
     }
 }
 

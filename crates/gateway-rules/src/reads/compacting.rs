@@ -6,7 +6,8 @@
 
 use super::{kinds::Kind, results::Results};
 use crate::{
-    context::{Context, RequestId},
+    context::Context,
+    ids::RequestId,
     tuning::{flow::CALM_INTERVAL, reads::PROPOSAL_TIMEOUT},
 };
 use lantern_protocol::{CompactProof, Digest, Proposal, Read, ValidatorId, wire::Reply};

@@ -4,7 +4,7 @@
 //! among the refusers, a read first gets the bound on a delay, and twice as long each time.
 
 use super::{Kind, OpenRead, Reads, Results};
-use crate::context::{Context, RequestId};
+use crate::{context::Context, ids::RequestId};
 use lantern_protocol::ValidatorId;
 use lantern_safety::Duration;
 use std::collections::BTreeSet;

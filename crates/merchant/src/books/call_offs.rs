@@ -8,7 +8,7 @@
 //! again, or its request if that is repeated later. A call-off queues behind every older payout, so it also takes
 //! the last slot of any run in which its payout could have stood.
 
-use super::{payouts::PayoutWrite, sql};
+use super::{payout_write::PayoutWrite, sql};
 use crate::{Error, Payout, PayoutKind, PayoutStatus};
 use lantern_protocol::Reference;
 use std::collections::BTreeSet;

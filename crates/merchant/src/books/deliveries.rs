@@ -3,36 +3,14 @@
 use super::{
     Books, Record, Write,
     lane_notes::{note, store},
-    slots::from_base64,
     sql,
 };
-use crate::{Error, records::Payment};
-use base64::{Engine as _, prelude::BASE64_STANDARD};
-use lantern_protocol::{Bundle, Receipt, Transfer, Verified, encode};
-use serde::{Deserialize, Serialize};
+use crate::{Error, packed::Undelivered, records::Payment};
+use lantern_protocol::{Bundle, Receipt, Transfer, Verified};
 use std::collections::{BTreeMap, HashSet};
 
 /// The name of [`Books::first_lost_slot`] among the cursors.
 const LOST_FROM: &str = "ledger lacks from";
-
-#[derive(Serialize, Deserialize)]
-pub struct Undelivered {
-    /// Its payment's id. One that cannot be counted yet adds its date, since any of a payment's receipts may be in time.
-    pub id: String,
-    /// The receipt's canonical bytes, in base64.
-    bytes: String,
-}
-
-impl Undelivered {
-    fn new(id: String, receipt: &Receipt) -> Self {
-        let bytes = BASE64_STANDARD.encode(encode(receipt));
-        Self { id, bytes }
-    }
-
-    pub fn receipt(&self) -> Result<Receipt, Error> {
-        from_base64(&self.bytes)
-    }
-}
 
 impl Record for Undelivered {
     const TABLE: &str = "deliveries";

@@ -1,8 +1,8 @@
 //! The receipts of the latest dust. A ledger that goes back loses its latest transfers, and only their receipts settle them
 //! again. They take turns in a fixed number of rows, so that strangers cannot fill the disk. The send log has none.
 
-use super::{Books, Write, slots::from_base64, sql};
-use crate::{Error, records::HistoryCursor};
+use super::{Books, Write, sql};
+use crate::{Error, packed::from_base64, records::HistoryCursor};
 use base64::{Engine as _, prelude::BASE64_STANDARD};
 use lantern_protocol::{Certificate, Inclusion, Receipt, Slot, encode};
 use std::collections::{BTreeMap, HashMap};

@@ -6,7 +6,7 @@
 use super::{
     Books,
     following::Place,
-    payouts::PayoutWrite,
+    payout_write::PayoutWrite,
     sql,
     table::{Head, Table},
 };

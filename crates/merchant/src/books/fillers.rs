@@ -7,7 +7,7 @@
 use super::{
     lane_notes::{HOLDS, lane_of, note},
     lanes::Held,
-    payouts::PayoutWrite,
+    payout_write::PayoutWrite,
     sql,
 };
 use crate::{Error, Payout, PayoutKind};

@@ -10,7 +10,7 @@
 use super::{
     Books, Write,
     doubts::LACKING,
-    payouts::PayoutWrite,
+    payout_write::PayoutWrite,
     sql,
     table::{Head, Page, Table},
 };

@@ -7,7 +7,7 @@
 use super::{
     Books,
     lane_notes::{lane_of, note, store},
-    payouts::PayoutWrite,
+    payout_write::PayoutWrite,
     sql,
 };
 use crate::{Error, halt_marks::HaltMark, records::Treasury};

@@ -8,12 +8,12 @@
 use super::{
     Books,
     lane_notes::{FLOORS, HOLDS, RIVALS, floors, lane_of, lane_start, note, store},
-    payouts::PayoutWrite,
-    slots::from_base64,
+    payout_write::PayoutWrite,
     sql,
 };
 use crate::{
     Error, Payout, PayoutStatus,
+    packed::from_base64,
     records::{Amount, OutboxRow},
 };
 use lantern_protocol::{Lane, Reference, SignedTransfer, Transfer};

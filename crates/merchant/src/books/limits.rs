@@ -2,15 +2,15 @@
 //! twice around midnight.
 
 use super::{
-    DAY_MS,
     lane_notes::{note, store},
-    payouts::limited,
     sql,
 };
-use crate::{Error, Payout, records::HistoryCursor};
+use crate::{Error, Payout, PayoutKind, PayoutStatus, records::HistoryCursor};
 use lantern_protocol::Millis;
 use sqlx::AnyConnection;
 use std::collections::BTreeMap;
+
+pub const DAY_MS: u64 = 24 * 3600 * 1000;
 
 /// Its name among the cursors.
 const NAME: &str = "spent lately";
@@ -81,4 +81,18 @@ impl Window {
             *sum = sum.saturating_add_signed(amount);
         }
     }
+}
+
+/// How much of a day's limit `payout` uses.
+pub(super) fn limited(payout: &Payout) -> u64 {
+    let counts = payout.approved_by.is_none()
+        && !matches!(
+            payout.kind,
+            PayoutKind::Sweep | PayoutKind::WrittenOff | PayoutKind::Upkeep
+        )
+        && !matches!(
+            payout.status,
+            PayoutStatus::AwaitingApproval | PayoutStatus::Cancelling | PayoutStatus::Cancelled
+        );
+    if counts { payout.amount } else { 0 }
 }

@@ -5,7 +5,7 @@
 
 use super::{
     lane_notes::{note, store},
-    payouts::PayoutWrite,
+    payout_write::PayoutWrite,
     write_off::{slots_of, stands_for},
 };
 use crate::{Error, Payout, PayoutKind, Vouched};

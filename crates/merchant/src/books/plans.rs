@@ -7,7 +7,7 @@
 //! back like that does no harm, since its instance awaits the others before it signs. A signature that comes back does
 //! none either: whoever went on without it saw the plan, and so cancelled none of it, and signed nothing else.
 
-use super::{payouts::PayoutWrite, sql};
+use super::{payout_write::PayoutWrite, sql};
 use crate::{Error, Payout, PayoutStatus, records::HistoryCursor};
 use lantern_protocol::Reference;
 use serde::{Deserialize, Serialize};

@@ -11,7 +11,7 @@ use super::{
     following::Place,
     halts::COMMANDED,
     lane_notes::note,
-    payouts::PayoutWrite,
+    payout_write::PayoutWrite,
     sql,
 };
 use crate::{

@@ -3,10 +3,9 @@
 use super::{
     Books, Write,
     lane_notes::{note, store},
-    payments::pack,
     sql,
 };
-use crate::{Error, records::PayoutBundle};
+use crate::{Error, packed::pack, records::PayoutBundle};
 use lantern_protocol::{Bundle, Receipt};
 use std::collections::BTreeSet;
 

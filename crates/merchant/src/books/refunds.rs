@@ -2,7 +2,7 @@
 
 use super::{
     Books, Loss, Write,
-    payouts::Change,
+    payout_write::Change,
     returns::{refund_id, returned_sequence},
     sql,
 };

@@ -6,7 +6,7 @@
 use super::{
     Write,
     deposits::{possible_claims, revision_row},
-    payouts::PayoutWrite,
+    payout_write::PayoutWrite,
     refunds::Refunded,
     sql,
 };

@@ -1,7 +1,7 @@
 //! Taking a send log's payouts into books that may lack them, or that have given their slots to others.
 
 use super::{
-    payouts::PayoutWrite, restoring::latest, slots::outbox_row, sql, write_off::stands_for,
+    payout_write::PayoutWrite, restoring::latest, slots::outbox_row, sql, write_off::stands_for,
 };
 use crate::{Error, Payout, PayoutKind, PayoutStatus, records::OutboxRow};
 use lantern_protocol::{Reference, SignedTransfer};

@@ -5,7 +5,7 @@
 //! customer. It does so only if the money comes from the account that the withdrawal paid. By chance, another reference
 //! names one of a million withdrawals once in 2³⁶.
 
-use super::{Write, lane_notes::note, payouts::Change, sql};
+use super::{Write, lane_notes::note, payout_write::Change, sql};
 use crate::{
     Error, Payout, PayoutKind,
     records::{Kind, Payment},

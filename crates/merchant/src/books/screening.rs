@@ -3,7 +3,9 @@
 //! A payout waits as `unsigned` with a problem, which nothing signs. One that is refused is called off, so the refusal is as
 //! final as any cancellation. A deposit waits as an unmatched payment, and its link claims it once it is allowed or released.
 
-use super::{Books, Write, payouts::PayoutWrite, sql, twins::discovered_like, unvetted::UNVETTED};
+use super::{
+    Books, Write, payout_write::PayoutWrite, sql, twins::discovered_like, unvetted::UNVETTED,
+};
 use crate::{
     Error, Payout, PayoutKind, PayoutStatus,
     records::{DepositLink, HistoryCursor, Kind, Payment},

@@ -9,9 +9,10 @@
 //!
 //! A payment that was recorded on a short receipt also gets its full one here.
 
-use super::{Books, Write, payments::pack, sql};
+use super::{Books, Write, sql};
 use crate::{
     Error, Invoice,
+    packed::pack,
     records::{Payment, StoredBundle},
     send_log::Received,
 };

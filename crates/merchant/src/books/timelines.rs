@@ -4,7 +4,7 @@
 //! a new *timeline*. The log notes the timeline, and **no other entry goes in on one that it has not noted.** The entry
 //! that notes a new one also halts.
 
-use super::{Write, payouts::PayoutWrite};
+use super::{Write, payout_write::PayoutWrite};
 use crate::Error;
 
 const PROMOTED: &str = "The send log's table has failed over, or was recovered from a backup. Resume once its old \

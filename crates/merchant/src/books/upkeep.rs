@@ -3,7 +3,7 @@
 //! A deadlock holds the whole run behind it for good. So a run's value is capped, and a process that may not know all
 //! that the key has signed first *proves its slot* with a payment of one unit to itself.
 
-use super::{Books, lane_notes::lane_of, payouts::PayoutWrite};
+use super::{Books, lane_notes::lane_of, payout_write::PayoutWrite};
 use crate::{Error, Payout, PayoutKind, PayoutStatus};
 use lantern_protocol::{Address, Lane, SignedTransfer};
 

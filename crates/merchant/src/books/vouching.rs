@@ -3,7 +3,7 @@
 //! The books have counted that slot's money already, in the write-off's line. So a payout that proves paid takes its
 //! amount out of that line, and the balance stays as the network has it, whatever anyone says.
 
-use super::{Books, payouts::PayoutWrite, sql, write_off::stands_for};
+use super::{Books, payout_write::PayoutWrite, sql, write_off::stands_for};
 use crate::{Error, Payout, PayoutStatus, Vouched};
 use lantern_protocol::{Millis, Reference, Transfer};
 use std::collections::HashMap;

@@ -11,7 +11,7 @@
 use super::{
     Books,
     lane_notes::lane_of,
-    payouts::{PENDING, PayoutWrite},
+    payout_write::{PENDING, PayoutWrite},
     sql,
 };
 use crate::{Error, Payout, PayoutKind, PayoutStatus, records::OutboxRow};

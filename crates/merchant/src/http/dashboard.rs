@@ -20,10 +20,9 @@ use axum::{
     response::{Html, IntoResponse, Redirect, Response},
     routing::{get, post},
 };
-use forms::Verb;
 use session::Session;
 use std::sync::Arc;
-use view::{Frame, Notice, Page};
+use view::{Frame, Notice, Page, Verb};
 
 const HOME: &str = "/dashboard/";
 /// Where forms are sent.

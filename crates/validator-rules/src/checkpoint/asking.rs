@@ -11,9 +11,7 @@ use super::{roll_call::RollCall, schedule::Timing};
 use crate::{
     net::Net,
     replica::Replica,
-    tuning::checkpoint::{
-        REQUEST_LASTS_TURNS, TURNS_BEFORE_JOINING_REQUEST, TURNS_BETWEEN_REQUESTS,
-    },
+    tuning::checkpoint::{PATIENT_TURNS, REQUEST_LASTS_TURNS},
 };
 use lantern_protocol::{CheckpointRequest, Signed, ValidatorId, wire::Request};
 use lantern_safety::{Duration, Instant, WallTime};
@@ -83,14 +81,14 @@ impl CheckpointRequests {
             .is_some_and(|at| at > self.moved_at && now < at + turn * REQUEST_LASTS_TURNS);
         let are_askers_needed = self.roll_call.tick(replica, net, &self.heard);
         let is_granted = !self.heard.is_empty()
-            && (now >= self.moved_at + turn * TURNS_BETWEEN_REQUESTS
+            && (now >= self.moved_at + turn * PATIENT_TURNS
                 || are_locks_failing
                 || are_askers_needed
                 || self.peers_in_trouble(replica, net) > replica.network().faults());
         self.granted_since = is_granted.then(|| self.granted_since.unwrap_or(now));
 
-        let is_in_vain = (self.granted_since)
-            .is_some_and(|since| now >= since + turn * TURNS_BEFORE_JOINING_REQUEST);
+        let is_in_vain =
+            (self.granted_since).is_some_and(|since| now >= since + turn * REQUEST_LASTS_TURNS);
         if (is_in_need || is_in_vain) && now >= self.ask_at {
             self.ask_at = now + turn;
             let time = replica.now().wall.0;

@@ -11,7 +11,7 @@ use crate::{
     jobs::{Job, Stored},
     net::Net,
     replica::Replica,
-    tuning::{checkpoint::DOWNLOAD_TIMEOUT, fetching::FETCH_TIMEOUT},
+    tuning::ANSWER_TIMEOUT,
 };
 use lantern_protocol::{Checkpoint, Digest, ValidatorId, wire::Request};
 use lantern_safety::Instant;
@@ -67,7 +67,7 @@ impl Download {
 
     /// Whether it has stalled, or could be kept going for ever by Byzantine peers alone.
     pub fn must_give_way(&self, replica: &Replica, follower: &Follower) -> bool {
-        let has_stalled = replica.now().steady >= self.progressed_at + DOWNLOAD_TIMEOUT;
+        let has_stalled = replica.now().steady >= self.progressed_at + ANSWER_TIMEOUT * 3;
         self.storing.is_empty()
             && !self.is_complete()
             && (has_stalled || self.is_in_doubt(replica, follower))
@@ -95,7 +95,7 @@ impl Download {
     pub fn fetch_blobs(&mut self, replica: &mut Replica, net: &mut Net, follower: &Follower) {
         let now = replica.now().steady;
 
-        let is_busy = now < self.progressed_at + FETCH_TIMEOUT
+        let is_busy = now < self.progressed_at + ANSWER_TIMEOUT
             || !self.storing.is_empty()
             || net.is_backed_up(replica);
         for _ in self

@@ -20,10 +20,11 @@ use crate::{
     jobs::{Job, Reconciled, Reconciler, Stored},
     net::Net,
     replica::Replica,
-    tuning::checkpoint::{
-        ACCOUNT_BYTES, DOWNLOAD_AT_LOG_PERCENT, FAR_BEHIND_LOG_PERCENT, TURNS_BEFORE_DOWNLOAD,
+    tuning::{
+        budget::ACCOUNT_BYTES,
+        checkpoint::{DOWNLOAD_AT_LOG_PERCENT, PATIENT_TURNS, WORTHWHILE_LOG_PERCENT},
+        jobs::SIDE_BY_SIDE,
     },
-    tuning::jobs::SIDE_BY_SIDE,
 };
 use lantern_protocol::{
     Checkpoint, Digest, Transfer, ValidatorId,
@@ -166,7 +167,7 @@ impl Checkpoints {
         let now = replica.now();
         let timing = Timing::of(replica);
         let made_at = WallTime(checkpoint.claim.time);
-        let is_old = now.wall >= made_at + timing.turn * TURNS_BEFORE_DOWNLOAD;
+        let is_old = now.wall >= made_at + timing.turn * PATIENT_TURNS;
 
         if is_far_behind(replica, checkpoint) {
             return Some(InstallReason::FarBehind);
@@ -196,7 +197,7 @@ impl Checkpoints {
             .snapshot()
             .map(|it| WallTime(it.checkpoint.claim.time));
         let can_wait = replica.disk_pressure() == DiskPressure::Normal
-            && ours.is_some_and(|ours| now.wall < ours + timing.turn * TURNS_BEFORE_DOWNLOAD);
+            && ours.is_some_and(|ours| now.wall < ours + timing.turn * PATIENT_TURNS);
         if is_missed && !can_wait && growth > log_share(replica, DOWNLOAD_AT_LOG_PERCENT) {
             return Some(InstallReason::LogTooLarge);
         }
@@ -364,7 +365,7 @@ fn is_far_behind(replica: &Replica, checkpoint: &Checkpoint) -> bool {
     let lacking = state
         .transfers
         .saturating_sub(replica.safety().ledger().transfers());
-    let cost = (state.accounts * ACCOUNT_BYTES).max(log_share(replica, FAR_BEHIND_LOG_PERCENT));
+    let cost = (state.accounts * ACCOUNT_BYTES).max(log_share(replica, WORTHWHILE_LOG_PERCENT));
     lacking * Transfer::SIZE as u64 > cost
 }
 

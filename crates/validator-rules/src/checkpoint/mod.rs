@@ -23,11 +23,13 @@ use super::{
     jobs::{Builder, Built, Hint, Job, Slice},
     net::Net,
     replica::{PrunePoint, Replica},
-    tuning::checkpoint::{
-        ASK_AT_LOG_PERCENT, BUILD_SLACK_SHARDS, EMPTY_LOG_BYTES, MAX_CHECKPOINT_AGE,
-        TAKE_CUT_AT_LOG_PERCENT,
+    tuning::{
+        checkpoint::{
+            ASK_AT_LOG_PERCENT, BUILD_SLACK_SHARDS, EMPTY_LOG_BYTES, MAX_CHECKPOINT_AGE,
+            WORTHWHILE_LOG_PERCENT,
+        },
+        jobs::SIDE_BY_SIDE,
     },
-    tuning::jobs::SIDE_BY_SIDE,
 };
 use asking::CheckpointRequests;
 use backfill::Backfill;
@@ -207,7 +209,7 @@ impl Checkpoints {
 
         Readiness {
             is_due,
-            is_worth_the_work: is_due || growth >= log_share(replica, TAKE_CUT_AT_LOG_PERCENT),
+            is_worth_the_work: is_due || growth >= log_share(replica, WORTHWHILE_LOG_PERCENT),
             is_busy: is_overrunning || self.is_bound_to_install() || self.awaits_vault,
         }
     }

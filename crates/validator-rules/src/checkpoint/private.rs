@@ -12,7 +12,7 @@ use crate::{
     jobs::{Builder, Draft, Hint, Job, Kept},
     net::Net,
     replica::{PrunePoint, Replica},
-    tuning::{budget::PRIVATE_SHARE, checkpoint::TURNS_BEFORE_DOWNLOAD},
+    tuning::{budget::PRIVATE_SHARE, checkpoint::PATIENT_TURNS},
 };
 use lantern_protocol::State;
 use lantern_safety::{LogIndex, WallTime};
@@ -46,7 +46,7 @@ impl Checkpoints {
     /// Each one logs every lock again, and no checkpoint comes to free that. So that must be a small share of the log.
     fn is_private_due(&self, replica: &Replica) -> bool {
         // We wait as long for a checkpoint of our own as before we download one.
-        let is_overdue = self.due_for(replica) >= Timing::of(replica).turn * TURNS_BEFORE_DOWNLOAD;
+        let is_overdue = self.due_for(replica) >= Timing::of(replica).turn * PATIENT_TURNS;
         let unsaved = match replica.private_snapshot() {
             Some(private) => self.growth(replica).saturating_sub(private.weight),
             None if is_overdue && !self.is_cramped_for_a_state => self.growth(replica),

@@ -5,9 +5,7 @@
 //! Byzantine validators cannot fake a need by asking, since the honest ones are a quorum by themselves.
 
 use super::schedule::Timing;
-use crate::{
-    interface::Audience, net::Net, replica::Replica, tuning::checkpoint::ROLL_CALL_TIMEOUT,
-};
+use crate::{interface::Audience, net::Net, replica::Replica, tuning::ANSWER_TIMEOUT};
 use lantern_protocol::{Header, SignedBatch, ValidatorId, wire::Request};
 use lantern_safety::Instant;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,12 +40,12 @@ impl RollCall {
         }
 
         if let Some((_, at)) = self.asked {
-            if now >= at + ROLL_CALL_TIMEOUT {
+            if now >= at + ANSWER_TIMEOUT {
                 let is_able = |peer: &_| self.voters.contains(peer) && !asking.contains_key(peer);
                 let able = 1 + replica.others().filter(is_able).count();
                 self.found_no_quorum = able < replica.network().quorum();
             }
-            if now < at + Timing::of(replica).turn.max(ROLL_CALL_TIMEOUT) {
+            if now < at + Timing::of(replica).turn.max(ANSWER_TIMEOUT) {
                 return self.found_no_quorum;
             }
         }

@@ -1,4 +1,6 @@
 use super::*;
+use crate::tuning::ANSWER_TIMEOUT;
+use lantern_core::{FIRST_RETRY, LONGEST_WAIT};
 use lantern_safety::Duration;
 
 /// Every peer has all of `missing`. A request's id is its place in `sent`.
@@ -51,7 +53,7 @@ fn planned(peers: usize, places: usize) -> (Scheduler, Everywhere) {
 fn peers_are_asked_for_different_things_and_slow_ones_give_up_their_places() {
     let (mut scheduler, mut wants) = planned(40, 24);
     assert_eq!(wants.sent.len(), 24);
-    let later = Instant::ZERO + SLOW_FETCH;
+    let later = Instant::ZERO + FIRST_RETRY;
     scheduler.plan(later, later, 24, &mut wants);
     let names: BTreeSet<_> = wants.sent.iter().flat_map(|(_, names)| names).collect();
     assert_eq!(names.len(), 40 * FETCH_WINDOW.start());
@@ -65,9 +67,9 @@ fn a_claim_lasts_longer_while_its_answer_is_unread_but_not_for_ever() {
             .expire(Instant::ZERO + after, true, |_, id| id == unread);
         stalled == [0]
     };
-    assert!(expires(FETCH_TIMEOUT, 6));
-    assert!(!expires(FETCH_TIMEOUT, 0));
-    assert!(expires(UNREAD_TIMEOUT, 0));
+    assert!(expires(ANSWER_TIMEOUT, 6));
+    assert!(!expires(ANSWER_TIMEOUT, 0));
+    assert!(expires(LONGEST_WAIT, 0));
 }
 
 #[test]

@@ -17,11 +17,11 @@ use crate::{
     net::Net,
     replica::{Finding, Replica},
     tuning::finish::{
-        GATHER_DELAY, LINGER, LONG_LINGER, MAX_COLLECTED, PERIOD, PROMPT_CERTIFICATES,
-        PROOFS_AT_ONCE, PROOFS_PER_PERIOD,
+        GATHER_DELAY, LONG_LINGER, MAX_COLLECTED, PERIOD, PROMPT_CERTIFICATES, PROOFS_AT_ONCE,
+        PROOFS_PER_PERIOD,
     },
 };
-use lantern_core::RateLimit;
+use lantern_core::{ROUND_TRIP_SPREAD, RateLimit};
 use lantern_protocol::{
     Batch, Certificate, Header, Lane, MAX_BATCH, Shortfall, SignedBatch, SignedTransfer, Transfer,
     ValidatorId, Vote,
@@ -373,7 +373,7 @@ impl Collector {
             if round.times_sent >= PROMPT_CERTIFICATES {
                 round.send_at.get_or_insert(now + LONG_LINGER);
             } else if replica.network().validators().any(may_yet_vote) {
-                round.send_at.get_or_insert(now + LINGER);
+                round.send_at.get_or_insert(now + ROUND_TRIP_SPREAD);
             } else {
                 self.certify(replica, net, header);
             }

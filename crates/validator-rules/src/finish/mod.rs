@@ -22,14 +22,16 @@ use super::{
     net::Net,
     replica::{Line, Replica},
     tuning::{
+        MAX_RETRY,
         finish::{
-            LOOKS_PER_TRANSFER, MAX_COLLECTED, MAX_RETRY, MAX_RETRY_FROZEN, PERIOD, PROBE_AFTER,
-            SLOW_ROUND, TRANSFERS_PER_PERIOD,
+            LOOKS_PER_TRANSFER, MAX_COLLECTED, MAX_RETRY_FROZEN, PERIOD, PROBE_AFTER,
+            TRANSFERS_PER_PERIOD,
         },
         intake::FEW,
     },
 };
 use collector::Collector;
+use lantern_core::PROMPT;
 use lantern_protocol::{
     Batch, Header, Lane, SignedBatch, SignedTransfer, Slot, ValidatorId, Vote,
     wire::{Request, VoteRefusal},
@@ -269,7 +271,7 @@ impl Finisher {
 
     /// We have voted on `collector`'s batch. That is a try only if its batches lead to certificates.
     pub fn on_voted(&mut self, collector: ValidatorId, batch: &Batch, now: Instant) {
-        let patience = self.pacing.patience(now).max(SLOW_ROUND);
+        let patience = self.pacing.patience(now).max(PROMPT);
         let has_failed = self.rota.has_owed(collector, patience, now);
         if !has_failed && batch.transfers().len() <= MAX_COLLECTED {
             self.pacing.under_way.on_voted(batch, now);

@@ -4,16 +4,16 @@ use super::under_way::UnderWay;
 use crate::{
     replica::Replica,
     tuning::{
+        MAX_RETRY,
         finish::{
-            ALWAYS_AFFORDABLE, FIRST_RETRY, MAX_COLLECTED, MAX_LOCK_TIMEOUT, MAX_RETRY,
-            MIN_LOCK_TIMEOUT, PERIOD, REFUSALS_PER_PERIOD, SLOW_ROUND, TRANSFERS_PER_PERIOD,
-            TRIES_BEFORE_BACKOFF,
+            ALWAYS_AFFORDABLE, MAX_COLLECTED, MAX_LOCK_TIMEOUT, MIN_LOCK_TIMEOUT, PERIOD,
+            REFUSALS_PER_PERIOD, TRANSFERS_PER_PERIOD, TRIES_BEFORE_BACKOFF,
         },
         intake::FEW,
         replica::PROMPT_CERTIFICATE,
     },
 };
-use lantern_core::Backoff;
+use lantern_core::{Backoff, FIRST_RETRY, PROMPT};
 use lantern_protocol::{Lane, SignedTransfer};
 use lantern_safety::{Duration, Hasher, Instant};
 
@@ -132,9 +132,7 @@ impl Pacing {
         let (now, tries) = (replica.now().steady, replica.overdue().tries(sender));
         let patience = self.patience(now);
         let is_under_way = |since| now < since + patience;
-        if patience > SLOW_ROUND
-            && tries < 2
-            && self.under_way.since(sender).is_some_and(is_under_way)
+        if patience > PROMPT && tries < 2 && self.under_way.since(sender).is_some_and(is_under_way)
         {
             return false;
         }
@@ -150,7 +148,7 @@ impl Pacing {
     }
 }
 
-/// How many transfers a collector may have out for votes. It tends to what most peers get through in [`SLOW_ROUND`].
+/// How many transfers a collector may have out for votes. It tends to what most peers get through in [`PROMPT`].
 #[derive(Debug)]
 pub(super) struct Window(usize);
 
@@ -169,7 +167,7 @@ impl Window {
 
     /// A majority `took` so long to answer a batch of so many transfers, or a quorum had not done so by then.
     pub fn on_answer(&mut self, faults: usize, answered: usize, took: Duration) {
-        let affordable = answered * SLOW_ROUND.0 as usize / took.0.max(1) as usize;
+        let affordable = answered * PROMPT.0 as usize / took.0.max(1) as usize;
         let size = match affordable.checked_sub(answered) {
             Some(spare) => self.0 + spare,
             None => affordable,
@@ -227,6 +225,6 @@ fn a_collector_in_debt_soon_sends_no_more_than_its_peers_take_in_a_second() {
     };
 
     assert_eq!(round(5).0, MAX_COLLECTED);
-    assert!((0..100).all(|_| round(5).1 < SLOW_ROUND * 3 / 2));
+    assert!((0..100).all(|_| round(5).1 < PROMPT * 3 / 2));
     assert!((0..4).any(|_| round(0).0 == MAX_COLLECTED));
 }

@@ -4,11 +4,8 @@
 //! collector's last turn by its next. If neither of a period's collectors looks sound, a holder also hands over to one that does.
 //! Holders have seen much the same, so they mostly agree on that one. A liar that earns trust can spoil only its own turn.
 
-use crate::{
-    net::Net,
-    replica::Replica,
-    tuning::finish::{COLLECTORS, SLOW_ROUND},
-};
+use crate::{net::Net, replica::Replica, tuning::finish::COLLECTORS};
+use lantern_core::PROMPT;
 use lantern_protocol::ValidatorId;
 use lantern_safety::{Duration, Instant};
 use std::collections::BTreeMap;
@@ -37,7 +34,7 @@ impl Rota {
     pub fn collectors(&self, replica: &Replica, net: &Net, period: u64) -> Vec<ValidatorId> {
         let (network, now) = (replica.network(), replica.now().steady);
         let is_up = |&id: &ValidatorId| id == replica.me() || net.reaches(id, now);
-        let is_sound = |id: &ValidatorId| is_up(id) && !self.has_owed(*id, SLOW_ROUND, now);
+        let is_sound = |id: &ValidatorId| is_up(id) && !self.has_owed(*id, PROMPT, now);
 
         let turns = (period * u64::from(COLLECTORS)..).take(COLLECTORS.into());
         let mut chosen: Vec<_> = turns.map(|turn| network.rota(turn)).collect();

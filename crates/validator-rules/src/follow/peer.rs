@@ -4,13 +4,15 @@ use crate::{
     event::Event,
     net::Net,
     replica::Replica,
-    tuning::checkpoint::MAX_LISTED,
-    tuning::follow::{
-        GLANCE_INTERVAL, JUDGE_INTERVAL, LONGEST_POLL_TIMEOUT, MAX_FETCH_DELAY, MAX_WANTED,
-        MIN_FETCH_DELAY, POLL_TIMEOUT, SWEEP_INTERVAL, URGENT_POLL_FACTOR, WASTE_PER_MILLI,
-        poll_interval,
+    tuning::{
+        checkpoint::MAX_LISTED,
+        follow::{
+            GLANCE_INTERVAL, LONGEST_POLL_TIMEOUT, MAX_WANTED, MIN_FETCH_DELAY, SWEEP_INTERVAL,
+            URGENT_POLL_FACTOR, WASTE_PER_MILLI, poll_interval,
+        },
     },
 };
+use lantern_core::{PASS_INTERVAL, PROMPT};
 use lantern_protocol::{
     CertifiedSet, Checkpoint, EntryId, Listing, Position, Signed, Slot, ValidatorId,
     wire::{MAX_PAGE, PAGE_SET_BYTES, Page, Pushed, Request},
@@ -221,9 +223,9 @@ impl Peer {
         if self.polled_at == Instant::ZERO {
             true
         } else if self.poll.is_some() && net.is_linked(peer) {
-            now >= self.polled_at + (self.poll_took * 2).clamp(POLL_TIMEOUT, LONGEST_POLL_TIMEOUT)
+            now >= self.polled_at + (self.poll_took * 2).clamp(PROMPT, LONGEST_POLL_TIMEOUT)
         } else if self.poll.is_some() {
-            now >= self.polled_at + POLL_TIMEOUT
+            now >= self.polled_at + PROMPT
         } else if self.is_urgent && !self.awaits_checkpoint(replica) {
             now >= self.polled_at + interval / URGENT_POLL_FACTOR
         } else {
@@ -309,7 +311,7 @@ impl Peer {
     /// Notes those of a page's `entries` that we lack.
     fn list(&mut self, replica: &Replica, mut entries: Vec<(u64, Listing)>) {
         let delay = replica.certificate_delay().average();
-        let fetch_at = replica.now().steady + delay.clamp(MIN_FETCH_DELAY, MAX_FETCH_DELAY);
+        let fetch_at = replica.now().steady + delay.clamp(MIN_FETCH_DELAY, PROMPT);
 
         entries.retain(|(_, listing)| !replica.feed().has_just_listed(listing));
         for (index, listing) in entries {
@@ -350,7 +352,7 @@ impl Peer {
         if now < self.judge_at || !self.is_ahead_since(heard_until) {
             return;
         }
-        self.judge_at = now + JUDGE_INTERVAL;
+        self.judge_at = now + PASS_INTERVAL;
 
         let remembers = now >= self.certified_sets_paid_at || is_proposer;
         let mut remembered_bytes = 0;

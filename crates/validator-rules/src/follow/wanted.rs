@@ -7,10 +7,11 @@ use crate::{
     net::Net,
     replica::Replica,
     tuning::{
-        fetching::SLOW_FETCH,
-        follow::{CROWDING_PAUSE, FEW_LACKING, SEARCHED_PER_MILLI},
+        ANSWER_TIMEOUT,
+        follow::{FEW_LACKING, SEARCHED_PER_MILLI},
     },
 };
+use lantern_core::FIRST_RETRY;
 use lantern_protocol::{CertifiedSet, Digest, EntryId, ValidatorId, wire::Request};
 use lantern_safety::{Duration, Instant};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,7 +41,7 @@ impl WantedEntries<'_> {
     /// cut. So what a cut depends on, and is late, is asked of whoever lists it, claimed or not.
     fn holds_up_a_cut(&self, peer: ValidatorId) -> bool {
         self.policy.urgent_peers.contains(&peer)
-            && self.peers[usize::from(peer)].is_ahead_since(self.replica.now().steady - SLOW_FETCH)
+            && self.peers[usize::from(peer)].is_ahead_since(self.replica.now().steady - FIRST_RETRY)
     }
 
     fn choose(
@@ -105,7 +106,7 @@ impl Wants for WantedEntries<'_> {
 
         feed.search_at = Instant::ZERO;
         if is_crowding {
-            feed.crowds_until = now + CROWDING_PAUSE;
+            feed.crowds_until = now + ANSWER_TIMEOUT;
         }
         let id = self.net.new_id();
         self.net

@@ -15,13 +15,10 @@ use super::{
     interface::{Audience, Effect},
     jobs::Job,
     replica::Replica,
-    tuning::{
-        SYNC_INTERVAL,
-        anchor::TOUCH_INTERVAL,
-        net::{SILENCE, SILENCE_BEFORE_RELAYING_BATCHES, SILENCE_ON_AN_OPEN_LINK},
-    },
+    tuning::{SYNC_INTERVAL, anchor::TOUCH_INTERVAL, net::SILENCE},
 };
 use effects::{EffectQueue, Outgoing, Size, must_know_of_lanes};
+use lantern_core::{LONGEST_WAIT, SILENT_AFTER};
 use lantern_protocol::{
     Signed, ValidatorId, decode,
     wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestError, RequestFrame},
@@ -170,7 +167,7 @@ impl Net {
     /// link is open.
     fn has_kept(&self, silence: Duration, peer: ValidatorId, now: Instant) -> bool {
         let silence = if self.is_linked(peer) {
-            SILENCE_ON_AN_OPEN_LINK
+            LONGEST_WAIT
         } else {
             silence
         };
@@ -256,7 +253,7 @@ impl Net {
     /// Asks peers, once all that is now in the log is durable.
     pub fn ask(&mut self, replica: &Replica, audience: Audience, id: u64, request: Request) {
         let silence = match request {
-            Request::Vote(_) | Request::Finish(_) => SILENCE_BEFORE_RELAYING_BATCHES,
+            Request::Vote(_) | Request::Finish(_) => SILENT_AFTER,
             _ => SILENCE,
         };
         self.ask_pending(

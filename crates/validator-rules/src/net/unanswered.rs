@@ -7,9 +7,10 @@
 //! we ever do on an open link, unless the peer was on time with a fetch that was at most half as long.
 
 use crate::tuning::{
-    fetching::{FETCH_TIMEOUT, FETCH_WINDOW, MAX_FETCHES},
-    net::{SILENCE_BEFORE_RELAYING_BATCHES, SILENCE_ON_AN_OPEN_LINK},
+    ANSWER_TIMEOUT,
+    fetching::{FETCH_WINDOW, MAX_FETCHES},
 };
+use lantern_core::{LONGEST_WAIT, SILENT_AFTER};
 use lantern_safety::{Duration, Instant};
 
 #[derive(Clone, Copy, Debug)]
@@ -45,8 +46,8 @@ impl Unanswered {
 
     fn patience(&self, sent: &Sent) -> Duration {
         match self.timely_length {
-            Some(timely) if 2 * timely <= sent.length => SILENCE_BEFORE_RELAYING_BATCHES,
-            _ => SILENCE_ON_AN_OPEN_LINK,
+            Some(timely) if 2 * timely <= sent.length => SILENT_AFTER,
+            _ => LONGEST_WAIT,
         }
     }
 
@@ -55,11 +56,10 @@ impl Unanswered {
             return;
         };
         self.sent.retain(|sent| sent.length > answered.length);
-        if now < answered.at + FETCH_TIMEOUT {
+        if now < answered.at + ANSWER_TIMEOUT {
             self.timely_length = Some(answered.length.max(*FETCH_WINDOW.start()));
             self.slow_length.take_if(|slow| *slow <= answered.length);
-        } else if (self.patience(&answered)..SILENCE_ON_AN_OPEN_LINK).contains(&(now - answered.at))
-        {
+        } else if (self.patience(&answered)..LONGEST_WAIT).contains(&(now - answered.at)) {
             self.slow_length.get_or_insert(answered.length);
         }
     }

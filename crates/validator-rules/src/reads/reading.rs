@@ -17,9 +17,9 @@ use crate::{
     follow::Follower,
     net::Net,
     replica::Replica,
-    tuning::reads::{PART_INTERVAL, READ_OVERHEAD, READ_TIMEOUT},
+    tuning::reads::{READ_OVERHEAD, READ_TIMEOUT},
 };
-use lantern_core::READ_LIFETIME;
+use lantern_core::{PASS_INTERVAL, READ_LIFETIME};
 use lantern_protocol::{
     Address, Digest, LaneQuery, PartBarrier, Read, ReadBarrier, Slot, wire::Reply,
 };
@@ -314,7 +314,7 @@ impl Reading {
         };
         net.reply_pending(replica, to, reply);
         self.is_answered = count == ready.len();
-        self.answer_at = now + PART_INTERVAL;
+        self.answer_at = now + PASS_INTERVAL;
     }
 
     /// It is asked again. Whatever was sent may have been lost, but no lock that has come since need be waited for.

@@ -8,7 +8,7 @@
 //! by more than `f` peers, so only that counts, as in a roll call.
 
 use super::{skew, time_to_fence_by};
-use crate::{Audience, event::Event, net::Net, replica::Replica, tuning::rejoin::LOOKOUT_INTERVAL};
+use crate::{Audience, event::Event, net::Net, replica::Replica, tuning::anchor::TOUCH_INTERVAL};
 use lantern_protocol::{
     ValidatorId,
     wire::{ASK_TENURES, Phase, Request, Tenure, Tenures},
@@ -157,7 +157,7 @@ impl Lookout {
         if now < self.ask_at {
             return;
         }
-        self.ask_at = now + LOOKOUT_INTERVAL;
+        self.ask_at = now + TOUCH_INTERVAL;
         let safety = replica.safety();
         let mut peers = Vec::from_iter(replica.others());
         if std::mem::take(&mut self.is_alarmed) {

@@ -2,7 +2,8 @@
 //! of `lantern-safety`. Each break has a new id, so no answer from before it counts.
 
 use super::is_long_ago;
-use crate::{net::Net, replica::Replica, tuning::rejoin::REPORT_TIMEOUT};
+use crate::{net::Net, replica::Replica};
+use lantern_core::FIRST_RETRY;
 use lantern_protocol::{
     ValidatorId,
     wire::{Report, RequestError},
@@ -60,7 +61,7 @@ impl RollCall {
             self.asking = None;
             net.reload_at_once(replica);
         } else if now >= *ask_at {
-            *ask_at = now + REPORT_TIMEOUT;
+            *ask_at = now + FIRST_RETRY;
             for peer in replica.others() {
                 let request = replica.safety().question(peer).request();
                 net.ask_at_once(replica, peer, *id, request);

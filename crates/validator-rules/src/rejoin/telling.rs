@@ -7,8 +7,9 @@ use crate::{
     interface::Audience,
     net::Net,
     replica::Replica,
-    tuning::rejoin::{CLOCK_INTERVAL, REPORT_INTERVAL, REPORT_TIMEOUT},
+    tuning::rejoin::{CLOCK_INTERVAL, REPORT_INTERVAL},
 };
+use lantern_core::FIRST_RETRY;
 use lantern_protocol::{
     ValidatorId,
     wire::{ASK_TENURES, Request, RequestError, Tenures},
@@ -103,7 +104,7 @@ impl Telling {
                 continue;
             }
 
-            exchange.ask_at = now + REPORT_TIMEOUT;
+            exchange.ask_at = now + FIRST_RETRY;
             let draw = || (net.new_id(), replica.safety().tenure_question(peer));
             let (id, _) = *exchange.asked.get_or_insert_with(draw);
             match (std::mem::take(&mut exchange.lacks_ours), own.clone()) {

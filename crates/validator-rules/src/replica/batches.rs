@@ -9,9 +9,9 @@ use super::paying::{Paying, Serial};
 use crate::{
     Source,
     memory::Scale,
-    tuning::replica::{BATCH_OVERHEAD, KEEP_BATCH, MAX_BATCHED_TRANSFERS, MEAN_AGE_BALLAST},
+    tuning::replica::{BATCH_OVERHEAD, MAX_BATCHED_TRANSFERS, MEAN_AGE_BALLAST},
 };
-use lantern_core::BoundedMap;
+use lantern_core::{BoundedMap, PROMPT, ROUND_LIFETIME};
 use lantern_protocol::{Address, Batch, Header, Slot, Transfer};
 use lantern_safety::{Accepted, Duration, Hasher, Instant, LogIndex, Rows};
 use std::{
@@ -185,7 +185,8 @@ impl Batches {
 
     /// Forgets old batches. Returns the last slot of each of their recent runs, which must now be indexed elsewhere.
     pub fn forget(&mut self, now: Instant) -> Vec<Slot> {
-        let is_spent = |seen: &Seen| seen.at + KEEP_BATCH <= now && seen.recent.is_empty();
+        let is_spent =
+            |seen: &Seen| seen.at + ROUND_LIFETIME + PROMPT <= now && seen.recent.is_empty();
         let mut unindexed = Vec::new();
         while let Some(mut seen) = self.by_header.pop_oldest_if(is_spent) {
             unindexed.extend(std::iter::from_fn(|| seen.take_recent_run()));

@@ -6,8 +6,8 @@
 mod saving;
 mod tables;
 
-use crate::disk::FeedItem as Item;
-use crate::tuning::replica::{LISTED_CHECKPOINTS, MAX_CERTIFIED_SET_BYTES, MAX_PASSED_OVER};
+use crate::tuning::replica::{MAX_CERTIFIED_SET_BYTES, MAX_PASSED_OVER};
+use crate::{disk::FeedItem as Item, tuning::checkpoint::PATIENT_TURNS};
 use lantern_protocol::{CertifiedSet, EntryId, Listing, Millis, Position, wire::PAGE_SET_BYTES};
 use lantern_safety::{Hasher, LogIndex};
 use std::collections::{BTreeMap, VecDeque};
@@ -224,7 +224,7 @@ impl Feed {
     /// Takes note of a new snapshot.
     pub(super) fn cover(&mut self, index: LogIndex, transfers: u64) {
         self.covers.push_back(Cover { index, transfers });
-        if self.covers.len() > LISTED_CHECKPOINTS {
+        if self.covers.len() > PATIENT_TURNS as usize {
             self.drop_oldest_cover();
         }
     }

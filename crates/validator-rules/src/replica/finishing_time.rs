@@ -1,7 +1,7 @@
 //! A clock that runs only while collectors get a quorum's votes. A frozen account's first try is timed by it, so that no
 //! outage uses that up.
 
-use crate::tuning::finish::FIRST_RETRY;
+use lantern_core::FIRST_RETRY;
 use lantern_safety::{Duration, Instant, WallTime};
 
 #[derive(Debug, Default)]

@@ -16,12 +16,12 @@ use crate::{
     Source,
     disk::{DiskPressure, VotingReserve},
     tuning::{
-        finish::{MAX_COLLECTED, TRANSFERS_PER_PERIOD},
-        intake::{FEW, NEEDED_FOR, RESERVE_BURST, RESERVE_PER_MILLI, SHORT_BEFORE_RESERVE},
-        leftovers::{COUNT_FOR, COUNT_INTERVAL, MOST_IN_CALM},
+        finish::{MAX_COLLECTED, TRANSFERS_PER_PERIOD, TRIED_FOR},
+        intake::{FEW, RESERVE_PER_MILLI, SHORT_BEFORE_RESERVE},
+        leftovers::{COUNT_FOR, MOST_IN_CALM},
     },
 };
-use lantern_core::RateLimit;
+use lantern_core::{BURST, PASS_INTERVAL, RateLimit};
 use lantern_protocol::{SignedBatch, SignedTransfer, Slot, ValidatorId, wire::RequestError};
 use lantern_safety::{Accepted, Instant, Scope, WallTime};
 use std::collections::BTreeMap;
@@ -84,7 +84,7 @@ impl Replica {
     /// A transfer that a collector has just tried to finish. No quorum voted on it when its gateway asked.
     pub fn lately_collected(&self) -> Option<SignedTransfer> {
         let (at, transfer) = self.intake.collected?;
-        (self.now.steady < at + NEEDED_FOR).then_some(transfer)
+        (self.now.steady < at + TRIED_FOR).then_some(transfer)
     }
 
     /// Whether payments may be waiting for votes that we have the voting reserve for.
@@ -172,7 +172,7 @@ impl Replica {
         self.has_fewer_open(bringer, MOST_IN_CALM / 2)
             && self.intake.brought[&bringer]
                 .pace
-                .allows(self.now.steady, RESERVE_BURST)
+                .allows(self.now.steady, BURST)
     }
 
     /// No read waits for a frozen account, so its locks do not count.
@@ -180,7 +180,7 @@ impl Replica {
         let now = self.now.steady;
         let mut brought = self.intake.brought.remove(&bringer).unwrap_or_default();
         if brought.locks >= most.min(TRANSFERS_PER_PERIOD) && now >= brought.count_at {
-            brought.count_at = now + COUNT_INTERVAL;
+            brought.count_at = now + PASS_INTERVAL;
             brought.runs.retain(|&(until, last, _)| {
                 now < until && self.safety.locks().has(last) && !self.is_frozen(&last.lane())
             });

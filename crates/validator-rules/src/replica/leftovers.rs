@@ -11,13 +11,11 @@ use super::Replica;
 use crate::{
     Source,
     tuning::{
-        finish::MIN_LOCK_TIMEOUT,
-        leftovers::{
-            BUSY_FOR, COUNT_FOR, COUNT_INTERVAL, FROZEN_COUNT_FOR, MOST_IN_CALM, MOST_WHILE_BUSY,
-            SWEEP_INTERVAL,
-        },
+        finish::{MIN_LOCK_TIMEOUT, TRIED_FOR},
+        leftovers::{BUSY_FOR, COUNT_FOR, MOST_IN_CALM, MOST_WHILE_BUSY},
     },
 };
+use lantern_core::{PASS_INTERVAL, SWEEP_INTERVAL};
 use lantern_protocol::{SignedBatch, Slot, wire::RequestError};
 use lantern_safety::{Accepted, Duration, Instant};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -59,7 +57,7 @@ impl Replica {
             return Ok(());
         };
         if self.now.steady >= left.count_at {
-            left.count_at = self.now.steady + COUNT_INTERVAL;
+            left.count_at = self.now.steady + PASS_INTERVAL;
             left.has_too_many = self.has_too_many(&mut left.runs);
         }
         let has_too_many = left.has_too_many;
@@ -107,7 +105,7 @@ impl Replica {
         // No read waits for a frozen account. But it is tried often at first, and that takes time from gateways.
         let span = match self.is_frozen(&run.last.lane()) {
             false => COUNT_FOR * self.network.faults().max(1) as u64,
-            true if self.now.steady < self.leftovers.busy_until => FROZEN_COUNT_FOR,
+            true if self.now.steady < self.leftovers.busy_until => TRIED_FOR,
             true => Duration::ZERO,
         };
         self.now.steady < run.locked_at + span && self.safety.locks().has(run.last)

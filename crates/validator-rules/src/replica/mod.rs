@@ -62,14 +62,14 @@ use super::{
     disk::{DiskPressure, PrivateSnapshot, Snapshot, VotingReserve},
     event::Event,
     memory::Scale,
-    tuning::{MAX_QUEUE_DELAY, finish::FIRST_RETRY, replica::MAX_LOCKED_WHILE_BEHIND},
+    tuning::{MAX_QUEUE_DELAY, replica::MAX_LOCKED_WHILE_BEHIND},
     weight::record_weight,
 };
 use batches::Batches;
 use certified_sets::CertifiedSets;
 use delay::CertificateDelay;
 use intake::{Bringer, Intake};
-use lantern_core::{LineupMaker, MAX_BATCH_AGE};
+use lantern_core::{FIRST_RETRY, LineupMaker, MAX_BATCH_AGE};
 use lantern_protocol::{
     Address, Lane, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId, Vote,
     wire::{Phase, RequestError, VoteRefusal},

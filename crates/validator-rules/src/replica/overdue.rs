@@ -17,9 +17,10 @@ use crate::{
     Source,
     tuning::{
         finish::{TRIES_BEFORE_BACKOFF, TRIES_BEFORE_FAILING},
-        reads::{FIRST_TRY_OF_FROZEN, LONGEST_FIRST_TRY, MAX_FIRST_TRIES},
+        reads::{FIRST_TRY_OF_FROZEN, MAX_FIRST_TRIES},
     },
 };
+use lantern_core::READ_LIFETIME;
 use lantern_protocol::{Address, Batch, Equivocation, Lane, Slot};
 use lantern_safety::{Duration, Hasher, Instant, Locked, Map};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -104,7 +105,7 @@ struct FirstTry {
 impl FirstTry {
     /// Whether it goes on beyond the usual `time`, as one of so `many`.
     fn lacks_votes(&self, time: Duration, many: usize) -> bool {
-        !self.has_had_votes && many <= MAX_FIRST_TRIES && time < self.began + LONGEST_FIRST_TRY
+        !self.has_had_votes && many <= MAX_FIRST_TRIES && time < self.began + READ_LIFETIME
     }
 }
 

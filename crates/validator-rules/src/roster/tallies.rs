@@ -3,7 +3,8 @@
 //! Ballots count together only under one lineup, and liars can see to it that no two validators make the same. So each asks its
 //! peers to sign under its own.
 
-use crate::{interface::Audience, net::Net, replica::Replica, tuning::rejoin::REPORT_TIMEOUT};
+use crate::{interface::Audience, net::Net, replica::Replica};
+use lantern_core::FIRST_RETRY;
 use lantern_protocol::{Ballot, Lineup, Rank, Step, ValidatorId, wire::Request};
 use lantern_safety::{Duration, Instant};
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,7 +66,7 @@ impl Tallies {
 
             let tally = self.0.get_mut(&ballot.step).expect("it has begun");
             if now >= tally.ask_at {
-                tally.ask_at = now + REPORT_TIMEOUT;
+                tally.ask_at = now + FIRST_RETRY;
                 for peer in replica
                     .others()
                     .filter(|peer| !tally.signers.contains(peer))

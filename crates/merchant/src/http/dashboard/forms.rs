@@ -6,7 +6,7 @@
 use super::{
     HOME, draw, draw_as, pages, record_page,
     session::Session,
-    view::{Notice, Page},
+    view::{Notice, Page, Verb},
 };
 use crate::{
     Error, Invoice, Merchant, Payout, PayoutStatus, Status, Vouched, books::RefundOrder,
@@ -19,24 +19,6 @@ use axum::{
 };
 use lantern_client::{AmountError, parse_amount};
 use serde::Deserialize;
-
-/// What a button does.
-#[derive(Clone, Copy, PartialEq, Deserialize, strum::Display)]
-pub enum Verb {
-    Refund,
-    CancelInvoice,
-    Approve,
-    MarkPaid,
-    MarkAllPaid,
-    PayAnyway,
-    CloseLine,
-    KeepInvoice,
-    KeepPayment,
-    AcceptHold,
-    CancelPayout,
-    Halt,
-    Resume,
-}
 
 #[derive(Deserialize)]
 pub struct Submitted {

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     Error, Invoice, Merchant, Payout, Scope,
-    books::{Filter, TreasuryState},
+    books::{DAY_MS, Filter, TreasuryState},
     caller::Caller,
     http::{health::troubles, payouts::TreasuryView},
     now,
@@ -136,7 +136,6 @@ fn own_accounts(merchant: &Merchant) -> [Value; 2] {
 
 /// What others have paid since midnight in UTC, before any refunds.
 async fn taken_today(merchant: &Merchant) -> Result<u128, Error> {
-    const DAY_MS: u64 = 86_400_000;
     let midnight = now() / DAY_MS * DAY_MS;
     let [own, cold] = own_accounts(merchant);
     let values = [midnight.into(), (midnight + DAY_MS).into(), own, cold];

@@ -1,6 +1,6 @@
 //! The parts that every page of the dashboard is made of, and how each record looks as a row.
 
-use super::{HOME, Verb, session::Session};
+use super::{HOME, session::Session};
 use crate::{
     Error, Invoice, Merchant, Payout, PayoutStatus, Status,
     books::ID_START,
@@ -10,7 +10,7 @@ use crate::{
 };
 use askama::Template;
 use lantern_protocol::{Millis, Reference};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 
 /// The navigation: each section's path, and its name.
@@ -405,4 +405,22 @@ impl Row for DepositLink {
     fn cursor(&self) -> String {
         self.id.to_string()
     }
+}
+
+/// What a button does.
+#[derive(Clone, Copy, PartialEq, Deserialize, strum::Display)]
+pub enum Verb {
+    Refund,
+    CancelInvoice,
+    Approve,
+    MarkPaid,
+    MarkAllPaid,
+    PayAnyway,
+    CloseLine,
+    KeepInvoice,
+    KeepPayment,
+    AcceptHold,
+    CancelPayout,
+    Halt,
+    Resume,
 }

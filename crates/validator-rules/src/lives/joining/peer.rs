@@ -5,7 +5,10 @@ use crate::{
     interface::Audience,
     net::Net,
     replica::Replica,
-    tuning::rejoin::{FOLLOW_TIMEOUT, REPORT_INTERVAL, REPORT_TIMEOUT},
+    tuning::{
+        ANSWER_TIMEOUT,
+        rejoin::{REPORT_INTERVAL, REPORT_TIMEOUT},
+    },
 };
 use lantern_protocol::{
     Life, Position, Signed, ValidatorId,
@@ -180,6 +183,6 @@ fn is_beyond_reach(
     position: Position,
     since: Instant,
 ) -> bool {
-    follower.is_exhausted_since(peer, since + FOLLOW_TIMEOUT)
+    follower.is_exhausted_since(peer, since + ANSWER_TIMEOUT)
         || follower.cursor(peer).incarnation > position.incarnation
 }
