@@ -25,6 +25,7 @@ const REST: Backoff<Duration> = Backoff {
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// When a late transfer looks for a [spare](Route::spare), in sixths of the wait for a copy: after 0.8 s, and 2.5 s.
+/// The first comes in half of that time if its gateway is busy.
 const SPARES_AT: [u32; 2] = [1, 3];
 
 /// A sender's gateways, as they are now. Each is named by an index.
@@ -69,6 +70,8 @@ pub struct Route {
     copy_at: Duration,
     /// When it began or last made progress, and the spares that it has named since.
     spares: (Duration, Vec<usize>),
+    /// Whether the time has passed at which a busy gateway's sender looks for the next of those.
+    is_half_late: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,6 +100,7 @@ impl Route {
             put_off: 0,
             copy_at: now + copy_after,
             spares: (now, Vec::new()),
+            is_half_late: false,
         }
     }
 
@@ -145,8 +149,11 @@ impl Route {
     /// Whether those that it asks are busy, and no other is ready.
     fn all_are_busy(&self, choices: &impl Choices) -> bool {
         let is_ready = |gateway| choices.condition(gateway) == Condition::Ready;
+        self.asks_the_busy(choices) && !choices.order().into_iter().any(is_ready)
+    }
+
+    fn asks_the_busy(&self, choices: &impl Choices) -> bool {
         (self.gateways()).all(|it| choices.condition(it) == Condition::Busy)
-            && !choices.order().into_iter().any(is_ready)
     }
 
     /// When [`Self::poll`] next has something to do, if nothing else happens.
@@ -154,16 +161,25 @@ impl Route {
         (self.turns.iter().filter_map(Turn::rests_until)).fold(self.copy_at, Duration::min)
     }
 
-    /// When the transfer is next late enough for a [spare](Self::spare).
+    /// When the transfer may next be late enough for a [spare](Self::spare).
     pub fn spare_at(&self) -> Option<Duration> {
+        self.late_at(!self.is_half_late)
+    }
+
+    fn late_at(&self, is_busy: bool) -> Option<Duration> {
         let (since, named) = &self.spares;
-        Some(*since + self.copy_after / 6 * *SPARES_AT.get(named.len())?)
+        let wait = self.copy_after / 6 * *SPARES_AT.get(named.len())?;
+        Some(*since + wait / (1 + u32::from(is_busy && named.is_empty())))
     }
 
     /// A gateway whose pulse is to be taken now, since the transfer is late: its gateway may seem well and sit on it. Call
     /// [`Self::copy_to`] only if the answer is that it has no backlog. An old answer would bring a storm as a backlog begins.
+    ///
+    /// A gateway that is known to be busy is still asked first, and still has that wait to itself. So two devices with one key meet
+    /// there, and then come to the spare in the same order, whatever each knew when it began.
     pub fn spare(&mut self, now: Duration, choices: &impl Choices) -> Option<usize> {
-        self.spare_at().filter(|&at| at <= now)?;
+        self.is_half_late = now >= self.late_at(true)?;
+        (self.late_at(self.asks_the_busy(choices))).filter(|&at| at <= now)?;
         let is_new = |it: &usize| !self.has_tried(*it) && !self.spares.1.contains(it);
         let spare = choices.order().into_iter().find(is_new);
         self.spares.1.push(spare.unwrap_or(usize::MAX));
@@ -224,7 +240,7 @@ impl Route {
 
     /// Some of the transfers have got receipts, so the wait for a copy begins again.
     pub fn progressed(&mut self, now: Duration) {
-        self.spares = (now, Vec::new());
+        (self.spares, self.is_half_late) = ((now, Vec::new()), false);
         (self.copies, self.put_off, self.copy_at) = (0, 0, now + self.copy_after);
     }
 

@@ -108,6 +108,22 @@ fn a_first_gateway_that_sits_on_a_transfer_costs_under_a_second_and_two_cost_und
     assert_eq!(route.spare_at(), None);
 }
 
+/// Z4760.
+#[test]
+fn a_busy_first_gateway_has_half_as_long_to_itself() {
+    let (starved, well) = (Three([Busy, Ready, Ready]), Three([Ready; 3]));
+    let mut route = waiting();
+    assert_eq!(route.spare(ms(416), &starved), None);
+    assert!(route.spare_at() <= Some(ms(417)));
+    assert_eq!(route.spare(ms(417), &starved), Some(1));
+    assert_eq!(route.spare(ms(2_499), &starved), None);
+
+    let mut route = waiting();
+    assert_eq!(route.spare(ms(417), &well), None);
+    assert!(route.spare_at() > Some(ms(833)));
+    assert_eq!(route.spare(ms(600), &starved), Some(1));
+}
+
 #[test]
 fn a_hung_gateway_is_passed_over_by_the_time_of_its_connection_until_it_answers() {
     let mut outlook = surveyed(107, &[u64::MAX, 440]);

@@ -1,8 +1,8 @@
 // Gateways that hang or lose their quorum, and the copies that must not follow.
 
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
-import { Pulses, type Condition } from "../src/health.ts";
+import { type TestContext, test } from "node:test";
+import { type Condition, Pulses } from "../src/health.ts";
 import { Client, NO_REFERENCE, signTransfer } from "../src/index.ts";
 import { sendWithRetries } from "../src/retry.ts";
 import { sleep } from "../src/time.ts";
@@ -58,6 +58,12 @@ test("a gateway that hangs or loses its quorum is soon joined by one other", asy
 test("a gateway that seems well and sits on a transfer costs under a second, unless the others are busy (U43)", async (t) => {
   assert.equal(await requests(t, () => ["ready", 10]), "ask 0, ask 1 at 0.8 s, ask 2 at 2.5 s");
   assert.equal(await requests(t, (place, now) => [place > 0 && now > 700 ? "busy" : "ready", 10]), "ask 0");
+});
+
+test("a busy first gateway has half as long to itself (Z4760)", async (t) => {
+  const starved = (place: number): [Condition, number] => [place === 0 ? "busy" : "ready", 10];
+  assert.equal(await requests(t, starved, 390), "ask 0");
+  assert.equal(await requests(t, starved, 450), "ask 0, ask 1");
 });
 
 test("no early copy joins a backlog, and none stays in an outage", async (t) => {

@@ -6,7 +6,9 @@ use super::{
 };
 use crate::{measure::Micros, traffic::Due};
 use lantern_protocol::{Address, Digest, MAX_RUN, Slot, Transfer, api::Code};
-use lantern_wallet_rules::{self as rules, COPY_AFTER, Choices, Condition, Move, Route};
+use lantern_wallet_rules::{
+    self as rules, COPY_AFTER, Choices, Condition, Move, PULSE_INTERVAL, Route,
+};
 use std::{collections::VecDeque, time::Duration};
 
 /// The senders that still lack a receipt.
@@ -25,6 +27,8 @@ struct Sender {
     requests: Vec<Request>,
     /// The first sequence that has gone to no gateway, so that resends can be counted.
     unsent: u64,
+    /// A spare whose pulse it waits for, and until when. An SDK asks at once, but these senders share the load's next pulse.
+    spare: Option<(usize, Duration)>,
     timer: Micros,
 }
 
@@ -228,6 +232,7 @@ impl Sender {
             route: Route::new(time(now), gateway, COPY_AFTER),
             requests: Vec::with_capacity(1),
             unsent: 0,
+            spare: None,
             timer: Micros::MAX,
         }
     }
@@ -249,6 +254,7 @@ impl Sender {
         while let Some(broken) = self.requests.iter().find(|it| it.state == State::Broken) {
             self.fail(broken.gateway, address, gateways, now);
         }
+        self.seek_spare(&SeenBy(address, gateways), time(now));
         // This ends, because a gateway that has failed is not asked again until later.
         while let Some(step) = self.route.poll(time(now), &SeenBy(address, gateways)) {
             match step {
@@ -261,6 +267,17 @@ impl Sender {
             if self.requests[index].state == State::Open {
                 self.send(index, gateways);
             }
+        }
+    }
+
+    fn seek_spare(&mut self, choices: &SeenBy, now: Duration) {
+        if let Some((spare, _)) = self.spare.take_if(|(_, until)| *until <= now)
+            && choices.condition(spare) == Condition::Ready
+        {
+            self.route.copy_to(spare);
+        }
+        if let Some(spare) = self.route.spare(now, choices) {
+            self.spare = Some((spare, now + PULSE_INTERVAL));
         }
     }
 
@@ -307,6 +324,7 @@ impl Sender {
     /// After a receipt from `gateway`, the sender's later transfers go there alone.
     fn stay_with(&mut self, gateway: usize, gateways: &mut Gateways, now: Micros) {
         self.route.progressed(time(now));
+        self.spare = None;
         if self.request_to(gateway).is_some() {
             self.route.stay_with(gateway);
             while let Some(extra) = self.requests.iter().find(|it| it.gateway != gateway) {
@@ -328,8 +346,9 @@ impl Sender {
 
     /// Makes sure that it is looked at when it next has something to do, or sooner.
     fn schedule(&mut self, address: Address, timers: &mut Timers) {
-        let next = self.route.deadline().as_nanos().div_ceil(1_000);
-        self.wake_by(next as Micros, address, timers);
+        let spare = (self.spare.map(|(_, until)| until)).or(self.route.spare_at());
+        let next = self.route.deadline().min(spare.unwrap_or(Duration::MAX));
+        self.wake_by(next.as_nanos().div_ceil(1_000) as Micros, address, timers);
     }
 
     fn wake_by(&mut self, time: Micros, address: Address, timers: &mut Timers) {

@@ -67,6 +67,23 @@ fn a_slow_gateway_is_kept_and_the_extra_copies_are_withdrawn_on_a_receipt() {
     assert!(senders.is_empty());
 }
 
+/// Z4760.
+#[test]
+fn a_late_transfer_goes_to_a_spare_after_the_next_pulse_unless_that_is_busy_too() {
+    use Condition::{Busy, Ready};
+    for (own, others, late) in [(Busy, Ready, 417), (Ready, Ready, 834), (Busy, Busy, 417)] {
+        let (mut senders, [first, second, _]) = waiting();
+        let mut conditions = vec![others; GATEWAYS];
+        conditions[first] = own;
+        senders.set_conditions(conditions, 0);
+        let copies = (1..2_000).flat_map(|ms| {
+            (asked(&mut senders, ms * 1_000).into_iter()).map(move |gateway| (ms, gateway))
+        });
+        let expected = (others == Ready).then_some((late + 100, second));
+        assert_eq!(Vec::from_iter(copies), Vec::from_iter(expected));
+    }
+}
+
 #[test]
 fn a_failed_gateway_is_left_at_once_and_the_sender_backs_off_when_all_have_failed() {
     let (mut senders, [first, second, third]) = waiting();
