@@ -366,7 +366,7 @@ impl Gateway {
         )
     }
 
-    /// Whether transfers are waiting for the window, here or at a sibling.
+    /// Whether transfers are waiting for the window, here or at most siblings.
     pub fn has_backlog(&self) -> bool {
         self.context.siblings.is_backlog(self.context.now)
     }

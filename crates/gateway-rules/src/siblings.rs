@@ -2,11 +2,11 @@
 //!
 //! In a backlog, a wallet that tires of waiting sends its transfer to a second gateway, and then a third.
 //! If each queued its own copy, validators would do the work several times, just when they have least to spare.
-//! So while any sibling has a backlog, each tells the others which slots it [holds](super::holdings). The first to hold one
+//! So one that has a backlog, or sees that most siblings have, tells the others which slots it [holds](super::holdings). The first to hold one
 //! is its *home*: a copy that comes to another sibling is passed there, and the receipt goes back.
 //!
 //! A slow gateway must hold up none but its own clients. So what has come only once stays where it is. And a gateway that has
-//! no backlog of its own, and sees none at the validators, sends a copy itself: its wallet has fled a slow sibling.
+//! no backlog of its own sends a copy itself, since its wallet has fled a slow sibling, unless most siblings have one and so do validators.
 //!
 //! A gateway that is cut off from the validators passes everything. What nobody holds is spread by a hash.
 //!
@@ -43,6 +43,8 @@ struct Sibling {
     /// The longest time between two of its messages, in this backlog.
     longest_silence: Duration,
     status: SiblingStatus,
+    /// When it last said that it had a backlog.
+    backlog_at: Option<Instant>,
     /// Since when it has had a quorum while we have had none.
     better_off_since: Option<Instant>,
     lacks: Vec<ValidatorId>,
@@ -104,6 +106,11 @@ impl Sibling {
     }
 }
 
+/// Whether a backlog that was last `seen` then still counts.
+fn lingers(seen: Option<Instant>, now: Instant) -> bool {
+    seen.is_some_and(|at| now < at + tuning::BACKLOG_LINGERS)
+}
+
 /// The gateways that can be homes, each with its salt. `None` is this one.
 type Homes = Vec<(Option<SiblingId>, u64)>;
 
@@ -113,6 +120,8 @@ pub struct Siblings {
     next_status: Instant,
     /// When a backlog was last seen, here or at a sibling.
     backlog_at: Option<Instant>,
+    /// When we or most siblings last had one.
+    shared_backlog_at: Option<Instant>,
     /// When we last had one ourselves.
     own_backlog_at: Option<Instant>,
     /// When a transfer that we sent would last have waited, here or at the validators.
@@ -121,6 +130,7 @@ pub struct Siblings {
     /// Silences have been counted up to this time.
     counted_until: Instant,
     homes: Homes,
+    /// Whether senders are being sent to their homes: in a backlog, or while we are cut off.
     is_passing: bool,
     is_congested: bool,
     /// Whether we were cut off when we last passed senders.
@@ -139,6 +149,7 @@ impl Siblings {
             },
             next_status: Instant::ZERO,
             backlog_at: None,
+            shared_backlog_at: None,
             own_backlog_at: None,
             congested_at: None,
             holdings: Holdings::new(hasher),
@@ -167,20 +178,19 @@ impl Siblings {
         self.backlog_at
     }
 
-    /// Whether any of us has a backlog, or has just had one.
+    /// Whether we or most siblings have a backlog, or have just had one. A few siblings' may be their own slowness.
     pub fn is_backlog(&self, now: Instant) -> bool {
-        self.backlog_at
-            .is_some_and(|time| now < time + tuning::BACKLOG_LINGERS)
+        lingers(self.shared_backlog_at, now)
     }
 
-    /// Whether senders are being sent to their homes: in a backlog, or while we are cut off.
-    pub fn is_passing(&self) -> bool {
-        self.is_passing
+    /// Whether senders may still be at their homes. One home's backlog can outlast ours.
+    pub fn may_have_passed(&self, now: Instant) -> bool {
+        self.is_passing || lingers(self.backlog_at, now)
     }
 
     /// Whether we have a backlog ourselves, or have just had one.
     pub fn is_busy(&self, now: Instant) -> bool {
-        (self.own_backlog_at).is_some_and(|at| now < at + tuning::BACKLOG_LINGERS)
+        lingers(self.own_backlog_at, now)
     }
 
     /// Whether we tell siblings what we hold.
@@ -347,7 +357,11 @@ impl Siblings {
         sibling.hear(now);
         sibling.status = status;
         if status.has_backlog {
-            self.backlog_at = Some(now);
+            (sibling.backlog_at, self.backlog_at) = (Some(now), Some(now));
+            let live = || self.all.iter().filter(|it| it.is_live(now));
+            if 2 * live().filter(|it| lingers(it.backlog_at, now)).count() > live().count() {
+                self.shared_backlog_at = Some(now);
+            }
         }
     }
 
@@ -355,6 +369,7 @@ impl Siblings {
     pub fn update(&mut self, now: Instant, has_backlog: bool, peers: &Peers) -> bool {
         if has_backlog {
             (self.backlog_at, self.own_backlog_at) = (Some(now), Some(now));
+            self.shared_backlog_at = Some(now);
         }
         let is_backlog = self.is_backlog(now);
         let have_room = || {
@@ -364,8 +379,7 @@ impl Siblings {
         if has_backlog || (is_backlog && !have_room()) {
             self.congested_at = Some(now);
         }
-        self.is_congested =
-            is_backlog && (self.congested_at).is_some_and(|at| now < at + tuning::BACKLOG_LINGERS);
+        self.is_congested = is_backlog && lingers(self.congested_at, now);
         if self.all.is_empty() {
             return false;
         }

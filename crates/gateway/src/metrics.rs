@@ -95,7 +95,7 @@ fn add_gauges(registry: &mut Registry, snapshot: &Snapshot) {
     );
     add(
         "backlog",
-        "Whether transfers wait for the window, here or at a sibling",
+        "Whether transfers wait for the window, here or at most siblings",
         snapshot.has_backlog.into(),
     );
     add(

@@ -66,7 +66,7 @@ impl Pool {
             // Its siblings may have had none either.
             self.next_reclaim = now + CALLER_TIMEOUT;
         }
-        if now < self.next_reclaim || !context.siblings.is_passing() {
+        if now < self.next_reclaim || !context.siblings.may_have_passed(now) {
             return;
         }
         self.next_reclaim = now

@@ -640,3 +640,41 @@ fn copies_that_flee_a_slow_sibling_beside_busy_validators_are_soon_taken_back() 
     world.run(2_300);
     assert!(world.unanswered.iter().all(|(gateway, ..)| *gateway == 1));
 }
+
+/// Z4760. The test plays a third gateway. Beside busy validators, only its word shows whether the second is merely slow.
+#[test]
+fn a_backlog_at_one_sibling_of_two_is_not_ours_and_no_copy_is_passed_to_it() {
+    for has_backlog in [false, true] {
+        let settings = Settings {
+            siblings: 2,
+            ..Settings::default()
+        };
+        let mut world = World::with_settings(4, 100, settings);
+        (world.sibling_lag, world.cost_us) = (1_500, 1);
+        world.cast(0..1, Role::Dark);
+        world.standing = (1, 80);
+        // Until then, the dark one's empty queue counts.
+        world.run(5_000);
+        let (sibling, up) = (1, true);
+        world.input(0, Input::SiblingLink { sibling, up });
+        let (salt, has_quorum, is_cut_off) = (0u64, true, false);
+        let status = encode(&(0u8, salt, has_backlog, has_quorum, is_cut_off));
+        let run = |world: &mut World, tenths| {
+            for _ in 0..tenths {
+                world.input(0, Input::Sibling(sibling, decode(&status).unwrap()));
+                world.run(100);
+            }
+        };
+
+        let transfers = pay(&world, 0..50_000, 1);
+        world.submit(1, 1, transfers.clone());
+        run(&mut world, 25);
+        assert!(world.gateways[1].is_busy());
+        assert_eq!(world.gateways[0].has_backlog(), has_backlog);
+
+        world.submit(0, 2, transfers[49_900..].to_vec());
+        run(&mut world, 2);
+        let waits = world.unanswered.iter().any(|(gateway, ..)| *gateway == 0);
+        assert_eq!(waits, has_backlog);
+    }
+}
