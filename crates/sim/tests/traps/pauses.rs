@@ -229,3 +229,17 @@ fn a_state_that_was_begun_before_a_pause_waits_for_peers_too() {
     cluster.heal();
     assert!(cluster.run_until(5_000, |it| it.count(0, Event::Endorsed) == 1));
 }
+
+/// Bug J19. Peers have hung up meanwhile, so its first questions are lost.
+#[test]
+fn a_question_that_is_lost_after_a_pause_is_soon_asked_again() {
+    let mut cluster = honest_cluster();
+    cluster.run(1_000);
+    cluster.pause(0, 60_000);
+    cluster.isolate(0);
+    cluster.run(60_020);
+    let has_denials = |it: &Cluster| !it.validator(0).safety().is_calling_roll();
+    assert!(!has_denials(&cluster));
+    cluster.heal();
+    assert!(cluster.run_until(150, has_denials));
+}

@@ -92,7 +92,8 @@ impl Joining {
     /// There has been a break. No answer to an earlier question counts.
     pub fn on_break(&mut self, replica: &mut Replica) {
         replica.await_denials();
-        self.peers.values_mut().for_each(Peer::survey_afresh);
+        let now = replica.now().steady;
+        (self.peers.values_mut()).for_each(|peer| peer.survey_afresh(now));
     }
 
     /// The committee has changed, so it begins again with every peer.

@@ -21,6 +21,8 @@ pub(super) struct Peer {
     /// The lodging that awaits an answer, and its id. One that is sent again keeps that, so a slow answer still counts.
     lodging: Option<(Lodging, u64)>,
     survey_at: Instant,
+    /// When the last break was. Peers hang up on a process that is paused, so its first questions are lost with those links.
+    break_at: Option<Instant>,
     /// Its stage and its claim, by its latest survey.
     seen: Option<(LifeStage, Option<Signed<Life>>)>,
     /// Whether we should survey it even if we vote.
@@ -59,8 +61,8 @@ impl Peer {
         }
     }
 
-    pub fn survey_afresh(&mut self) {
-        (self.lodging, self.survey_at) = (None, Instant::ZERO);
+    pub fn survey_afresh(&mut self, now: Instant) {
+        (self.lodging, self.survey_at, self.break_at) = (None, Instant::ZERO, Some(now));
     }
 
     pub fn survey(
@@ -73,7 +75,8 @@ impl Peer {
         let now = replica.now().steady;
         self.lodging.take_if(|(sent, _)| sent != lodging);
         if now >= self.survey_at {
-            self.survey_at = now + REPORT_TIMEOUT;
+            let since_break = self.break_at.map_or(REPORT_TIMEOUT, |at| now - at);
+            self.survey_at = now + since_break.clamp(REPORT_INTERVAL / 10, REPORT_TIMEOUT);
             let (_, id) = self
                 .lodging
                 .get_or_insert_with(|| (lodging.clone(), net.new_id()));
