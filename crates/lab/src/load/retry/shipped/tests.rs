@@ -19,6 +19,15 @@ fn waiting() -> (Shipped, [usize; GATEWAYS]) {
     (senders, order)
 }
 
+/// The same, while its other gateways are busy, so that none is a spare.
+fn waiting_with_no_spare() -> (Shipped, [usize; GATEWAYS]) {
+    let (mut senders, order) = waiting();
+    let mut conditions = vec![Condition::Busy; GATEWAYS];
+    conditions[order[0]] = Condition::Ready;
+    senders.set_conditions(conditions, 0);
+    (senders, order)
+}
+
 /// The gateways that are sent anything at `now`.
 fn asked(senders: &mut Shipped, now: Micros) -> Vec<usize> {
     senders.wake(now);
@@ -50,7 +59,7 @@ fn gateways_are_ordered_by_hash_with_the_near_ones_first() {
 
 #[test]
 fn a_slow_gateway_is_kept_and_the_extra_copies_are_withdrawn_on_a_receipt() {
-    let (mut senders, [first, second, third]) = waiting();
+    let (mut senders, [first, second, third]) = waiting_with_no_spare();
     assert!(asked(&mut senders, 5 * SECOND - 1).is_empty());
     assert_eq!(asked(&mut senders, 5 * SECOND), [second]);
     assert!(asked(&mut senders, 15 * SECOND - 1).is_empty());
@@ -100,7 +109,7 @@ fn a_failed_gateway_is_left_at_once_and_the_sender_backs_off_when_all_have_faile
 
 #[test]
 fn overloaded_and_pending_are_retried_at_the_same_gateway() {
-    let (mut senders, [first, ..]) = waiting();
+    let (mut senders, [first, ..]) = waiting_with_no_spare();
     refuse(&mut senders, first, Code::Overloaded, 0);
     assert!(asked(&mut senders, SECOND - 1).is_empty());
     assert_eq!(asked(&mut senders, 3 * SECOND / 2), [first]);
