@@ -90,6 +90,7 @@ pub struct Gateway {
     reads: Reads,
     lane_reads: Reads<LaneQuery>,
     feed: Feed,
+    fetches: relay::Fetches,
 }
 
 impl Gateway {
@@ -103,6 +104,7 @@ impl Gateway {
             reads: Reads::new(&context),
             lane_reads: Reads::new(&context),
             feed: Feed::default(),
+            fetches: relay::Fetches::default(),
             context,
         }
     }
@@ -269,6 +271,7 @@ impl Gateway {
         self.feed.tick(context, &mut self.reads);
         self.reads.tick(context);
         self.lane_reads.tick(context);
+        self.fetches.tick(context);
     }
 
     /// The steady time by which [`Self::tick`] must be called again.
@@ -282,7 +285,8 @@ impl Gateway {
         let busy = self.submit.is_busy()
             || self.quorum_calls.is_busy()
             || self.reads.is_busy()
-            || self.lane_reads.is_busy();
+            || self.lane_reads.is_busy()
+            || self.fetches.is_busy();
         let due = [
             busy.then_some(now + tuning::TICK),
             self.submit.next_batch(&self.context),
@@ -475,7 +479,7 @@ impl Gateway {
 
         context.owed.hear(from, id);
         match reply {
-            Reply::Relayed(relayed) => relay::carry(context, from, relayed),
+            Reply::Relayed(relayed) => relay::carry(context, &mut self.fetches, from, relayed),
             Reply::Rosters(_) => {}
             Reply::Claims(shown) => context.lineups.hear(from, &shown),
             reply if self.quorum_calls.awaits(id) => {

@@ -2,9 +2,12 @@
 //!
 //! Such a message is a `RelayedMessage`. Its writer signs it, so the gateway adds nothing and need not read it. The gateway
 //! relays only from or to a validator that it lately offered to help, and only so many bytes from each writer. So a
-//! Byzantine validator cannot use it as a pipe, or fill the links that its batches need.
+//! Byzantine validator cannot use it as a pipe, or fill the links that its batches need. What it asks others to write is [rationed](fetches) too.
+
+mod fetches;
 
 use super::{context::Context, tuning::relay as tuning};
+pub use fetches::Fetches;
 use lantern_core::OFFER_LASTS;
 use lantern_protocol::{
     Signed, ValidatorId,
@@ -41,7 +44,12 @@ pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
 }
 
 /// Relays a `relayed` that came on the link of `from`, if the rules above allow it.
-pub fn carry(context: &mut Context, from: ValidatorId, relayed: Signed<RelayedMessage>) {
+pub fn carry(
+    context: &mut Context,
+    fetches: &mut Fetches,
+    from: ValidatorId,
+    relayed: Signed<RelayedMessage>,
+) {
     let now = context.now;
     let to = relayed.statement.to;
     if relayed.signer != from || to == from || !context.peers.is_up(to) {
@@ -57,12 +65,13 @@ pub fn carry(context: &mut Context, from: ValidatorId, relayed: Signed<RelayedMe
         return;
     }
 
+    fetches.hear(now, &relayed);
     let bytes = relayed.statement.payload.len();
     if context
         .peers
         .relay_limit(from)
         .pay(&context.network, bytes, now)
     {
-        context.ask(vec![to], Request::Relayed(relayed));
+        fetches.send(context, relayed);
     }
 }

@@ -345,6 +345,9 @@ pub mod relay {
 
     /// The same for one that answers slowly. It is more likely overloaded than cut off, and relaying would add to its load.
     pub const SLOW_OFFER_INTERVAL: Duration = Duration(10_000);
+
+    /// The entries and blobs that all validators together may fetch through one gateway: a twelfth of what it sends at the full load.
+    pub const FETCHED_BYTES_PER_MILLI: u64 = 8 << 10;
 }
 
 /// Passing clients' receipts on to the validators.
