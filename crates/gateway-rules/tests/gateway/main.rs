@@ -23,6 +23,7 @@ mod overload;
 mod paying;
 mod random;
 mod refusals;
+mod relaying;
 mod rivals;
 mod runs;
 mod scripted;

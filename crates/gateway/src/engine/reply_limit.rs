@@ -35,6 +35,8 @@ pub struct ReplyLimit {
     lapse_at: Instant,
     long: Throttle<LONG_BYTES_PER_MILLI>,
     excess: Throttle<EXCESS_BYTES_PER_MILLI>,
+    /// Until when it is shunned, for a long reply that broke these rules.
+    shunned_until: Instant,
 }
 
 impl ReplyLimit {
@@ -45,6 +47,7 @@ impl ReplyLimit {
             lapse_at: now + QUESTIONS_LAST,
             long: Throttle::new(now),
             excess: Throttle::new(now),
+            shunned_until: now,
         }
     }
 
@@ -63,12 +66,20 @@ impl ReplyLimit {
         self.excess.time_owed(now)
     }
 
+    /// Until when nothing that it writes is relayed, if that is so `now`.
+    pub fn shunned(&self, now: Instant) -> Option<Instant> {
+        Some(self.shunned_until).filter(|&until| now < until)
+    }
+
     /// Counts a reply of so many `bytes`. If no honest validator would have sent it, returns the
     /// time until which the link must not be read.
     pub fn spend(&mut self, now: Instant, bytes: usize) -> Result<(), Instant> {
         let is_long = bytes > SHORT;
         if self.asked == 0 || (is_long && self.long.time_owed(now) > BURST) {
             self.excess.charge(now, bytes as u64);
+            if is_long {
+                self.shunned_until = now + QUESTIONS_LAST;
+            }
             return Err(now + self.excess.time_owed(now));
         }
 

@@ -1,0 +1,107 @@
+//! Bug Z4400. What validators fetch through a gateway is bounded for all of them together, and liars cannot take it all.
+
+use crate::world::World;
+use lantern_gateway_rules::Input;
+use lantern_protocol::{
+    Digest, ValidatorId, Verify, encode,
+    wire::{Phase, RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestFrame},
+};
+
+const LIARS: [ValidatorId; 3] = [0, 1, 2];
+const LAGGARD: ValidatorId = 3;
+const SOURCE: ValidatorId = 9;
+
+/// The liars and the laggard have been offered a relay.
+fn world() -> World {
+    let mut world = World::new(10, 20);
+    for validator in &mut world.validators[..=LAGGARD.into()] {
+        validator.phase = Phase::Joining;
+    }
+    world.run(3_000);
+    world
+}
+
+fn write(world: &mut World, from: ValidatorId, to: ValidatorId, payload: &RelayPayload) {
+    let relayed = world.validators[usize::from(from)].sign(RelayedMessage {
+        generation: 0,
+        to,
+        payload: encode(payload),
+    });
+    let reply = Reply::Relayed(relayed);
+    let answer = ReplyFrame { id: 0, reply }.verified(&world.network);
+    world.input(0, Input::Reply(from, answer.unwrap()));
+}
+
+fn ask(world: &mut World, from: ValidatorId, id: u64, request: Request) {
+    let payload = RelayPayload::Request(RequestFrame { id, request });
+    write(world, from, SOURCE, &payload);
+}
+
+fn answer(world: &mut World, from: ValidatorId, to: ValidatorId, id: u64, bytes: usize) {
+    let reply = Reply::Blob(vec![0; bytes]);
+    write(
+        world,
+        from,
+        to,
+        &RelayPayload::Reply(ReplyFrame { id, reply }),
+    );
+}
+
+/// How many messages of these `writers` have been carried to the source.
+fn carried(world: &World, writers: &[ValidatorId]) -> usize {
+    let is_theirs = |(to, request): &(&[_], &Request)| {
+        *to == [SOURCE] && matches!(request, Request::Relayed(it) if writers.contains(&it.signer))
+    };
+    world.requests().filter(is_theirs).count()
+}
+
+/// Each liar asks for entries and for a blob, every 10 ms. A fellow answers them at once, in the source's place.
+fn flood(world: &mut World, rounds: u64) {
+    for id in 0..rounds {
+        for liar in LIARS {
+            ask(world, liar, id, Request::Fetch(Vec::new()));
+            ask(world, liar, id, Request::Blob(Digest([0; _])));
+            answer(world, (liar + 1) % 3, liar, id, 0);
+        }
+        world.run(10);
+    }
+}
+
+#[test]
+fn liars_together_draw_only_a_few_full_answers_a_second() {
+    let mut world = world();
+    flood(&mut world, 300);
+
+    // Four at once, and four in each second.
+    let fetches = carried(&world, &LIARS);
+    assert!((12..=17).contains(&fetches), "{fetches}");
+
+    ask(&mut world, LIARS[0], 0, Request::Status);
+    assert_eq!(carried(&world, &LIARS), fetches + 1, "others do not wait");
+}
+
+#[test]
+fn a_laggard_whose_answers_are_short_goes_ahead_of_the_liars() {
+    let mut world = world();
+    flood(&mut world, 100);
+    for id in 0..8 {
+        ask(&mut world, LAGGARD, id, Request::Fetch(Vec::new()));
+        flood(&mut world, if id == 0 { 100 } else { 30 });
+        assert_eq!(carried(&world, &[LAGGARD]), id as usize + 1);
+        answer(&mut world, SOURCE, LAGGARD, id, 1_000);
+    }
+}
+
+#[test]
+fn a_lone_laggard_waits_only_for_what_its_answers_take() {
+    for (bytes, expected) in [(1_000, 100), (2 << 20, 4)] {
+        let mut world = world();
+        for id in 0..100 {
+            ask(&mut world, LAGGARD, id, Request::Fetch(Vec::new()));
+            if carried(&world, &[LAGGARD]) > id as usize {
+                answer(&mut world, SOURCE, LAGGARD, id, bytes);
+            }
+        }
+        assert_eq!(carried(&world, &[LAGGARD]), expected);
+    }
+}
