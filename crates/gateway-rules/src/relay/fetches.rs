@@ -4,7 +4,7 @@
 //! have every other one send us all that it may, all at once. So all such requests share one rate. Each pays for a full
 //! answer before it leaves, and gets back what its answer did not take.
 //!
-//! Whoever has drawn least goes next. So a validator that only lacks a few entries waits for one liar's turn.
+//! Whoever was served longest ago goes next. So each liar can go ahead of an honest validator only once.
 
 use crate::{
     context::Context,
@@ -28,15 +28,14 @@ const REPLY: u8 = 1;
 struct Asker {
     /// When each request came, and its id. The asker's own limit bounds these.
     waiting: VecDeque<(Instant, u64, Signed<RelayedMessage>)>,
-    /// The bytes that it has drawn. It earns nothing while it is idle.
-    drawn: u64,
+    /// The number of its last turn.
+    turn: u64,
 }
 
 #[derive(Default)]
 pub struct Fetches {
     askers: BTreeMap<ValidatorId, Asker>,
-    /// What the last to be served had drawn.
-    front: u64,
+    turns: u64,
     /// When each request left, by its asker, its addressee and its id.
     unanswered: BTreeMap<(ValidatorId, ValidatorId, u64), Instant>,
     limit: RateLimit<FETCHED_BYTES_PER_MILLI>,
@@ -54,9 +53,6 @@ impl Fetches {
             return;
         };
         let asker = self.askers.entry(relayed.signer).or_default();
-        if asker.waiting.is_empty() {
-            asker.drawn = asker.drawn.max(self.front);
-        }
         asker.waiting.push_back((context.now, id, relayed));
         self.send_due(context);
     }
@@ -67,12 +63,9 @@ impl Fetches {
         if let Some((&REPLY, frame)) = payload.split_first()
             && let Some((id, _)) = ReplyFrame::peek(frame)
             && self.unanswered.remove(&(*to, relayed.signer, id)).is_some()
-            && let Some(asker) = self.askers.get_mut(to)
         {
-            let bytes = payload.len() as u64;
-            self.limit.charge(now, bytes);
+            self.limit.charge(now, payload.len() as u64);
             self.limit.refund(FULL_ANSWER);
-            asker.drawn = asker.drawn + bytes - FULL_ANSWER;
         }
     }
 
@@ -90,11 +83,11 @@ impl Fetches {
         while self.limit.allows(context.now, PROMPT)
             && let Some(asker) = (self.askers.values_mut())
                 .filter(|asker| !asker.waiting.is_empty())
-                .min_by_key(|asker| asker.drawn)
+                .min_by_key(|asker| asker.turn)
             && let Some((_, id, relayed)) = asker.waiting.pop_front()
         {
-            self.front = self.front.max(asker.drawn);
-            asker.drawn += FULL_ANSWER;
+            self.turns += 1;
+            asker.turn = self.turns;
             self.limit.charge(context.now, FULL_ANSWER);
 
             let to = relayed.statement.to;

@@ -81,13 +81,18 @@ fn liars_together_draw_only_a_few_full_answers_a_second() {
 }
 
 #[test]
-fn a_laggard_whose_answers_are_short_goes_ahead_of_the_liars() {
+fn no_liar_goes_ahead_of_a_laggard_twice() {
     let mut world = world();
     flood(&mut world, 100);
     for id in 0..8 {
         ask(&mut world, LAGGARD, id, Request::Fetch(Vec::new()));
-        flood(&mut world, if id == 0 { 100 } else { 30 });
-        assert_eq!(carried(&world, &[LAGGARD]), id as usize + 1);
+        let before = carried(&world, &LIARS);
+        let end = world.time().steady + 2_000;
+        while carried(&world, &[LAGGARD]) <= id as usize {
+            assert!(world.time().steady < end);
+            assert!(carried(&world, &LIARS) <= before + LIARS.len());
+            flood(&mut world, 1);
+        }
         answer(&mut world, SOURCE, LAGGARD, id, 1_000);
     }
 }
