@@ -155,6 +155,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 
 | Page | What was decided | Status |
 |---|---|---|
+| [Relaying apart from votes](decisions/relaying-apart.md) | Relayed messages get their own connection, and fetches one ration. Why hostile runs never came to rest. | Holds |
 | [A prompt feed](decisions/a-prompt-feed.md) | Gateways show their own receipts at once, and ask a near supplier. Finishing sooner lost. | Holds |
 | [Paying with no read](decisions/paying-with-no-read.md) | A wallet that is alone signs on its last proof, after a glance at the nearest validators. Orders must still read, or be prepared. | Holds |
 | [Timing the tap](decisions/timing-the-tap.md) | Shipped wallets are timed with their reads, and a missed payment fails a run. | Holds |

@@ -4,7 +4,7 @@
 
 **How it showed.** With 33 attacking and hostile senders, p99 was 18 s. In an earlier run 2,179 payments took over 30 s, which breaks P5. Hostile transfers were still settling 100 s after the load, so no ledgers could be compared.
 
-**The cause,** as far as [it was traced](../runs/where-the-time-goes.md). Gateways' link threads fall behind. That lengthens the round trip, and so the window admits less than the load.
+**The cause** is [Z4740](Z4740-relayed-answers-hold-up-votes.md), as far as one machine shows. Votes waited behind relayed answers. That lengthened the round trip, and so the window admitted less than the load. [The late transfers](../decisions/relaying-apart.md#the-transfers-that-kept-settling) came from the liars' queues.
 
 **A likely twin.** Wallets stay with a gateway that has lost a third of its processor, and waited 9 to 20 s there.
 

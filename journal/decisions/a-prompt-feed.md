@@ -51,4 +51,4 @@ In one run of `9e631e92`, abandoned transfers took 3.3 s at the median and 13 s 
 An address gets no vote beyond 64 open locks, and each of the lab's has about 50 a second at a validator. So by arithmetic its senders are barred once finishing takes over 1.3 s.
 
 Transfers also went on settling for 100 s after the load. We guessed at liars' votes and at their stale hand-overs, but the worst liars give collectors no votes, and an old hand-over is refused.
-The likely cause is that frozen accounts are tried at only 320 a second, that attack froze about 40,000, and some of those can settle. That was not measured.
+The likely cause is that frozen accounts are tried at only 320 a second, that attack froze about 40,000, and some of those can settle. That was not measured, and [was wrong](relaying-apart.md#the-transfers-that-kept-settling).

@@ -1,4 +1,4 @@
-//! Bug Z4400. What validators fetch through a gateway is bounded for all of them together, and liars cannot take it all.
+//! Bug Z4740. What validators fetch through a gateway is bounded for all of them together, and liars cannot take it all.
 
 use crate::world::World;
 use lantern_gateway_rules::Input;
