@@ -60,6 +60,14 @@ async fn a_till_that_saved_its_keys_while_a_validator_was_dark_verifies_offline(
         assert_eq!(problem(request).await, (400, Code::Invalid));
     }
 
+    // Bug Z4880. A gateway that has missed a roster cannot tell this from a true receipt.
+    let mut newer = receipt.clone();
+    newer["certificate"]["header"]["committee"] = 7.into();
+    for path in ["/v1/receipts", "/v1/receipts/short"] {
+        let answer = post(path).json(&newer).send().await.unwrap();
+        assert_eq!(answer.status(), 503);
+    }
+
     net.kill_all();
     let verify = |text: &str| {
         fs::write(net.path("short.txt"), text).unwrap();
