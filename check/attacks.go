@@ -142,7 +142,7 @@ func (s *Scene) certifyAmong(voters []*Node, funded, padding []SignedTransfer) (
 	votes = append(slices.DeleteFunc(votes, func(v Vote) bool { return v.Signature == Signature{} }), s.secretVotes(b)...)
 	bundle := Bundle{Certificate: b.Certificate(votes)}
 	for _, signed := range funded {
-		leaf, _ := slices.BinarySearchFunc(b.Transfers, signed.Slot, func(t SignedTransfer, slot Slot) int { return t.compare(slot) })
+		leaf, _ := slices.BinarySearchFunc(b.Transfers, signed.Slot, func(t SignedTransfer, slot Slot) int { return t.Compare(slot) })
 		bundle.Inclusions = append(bundle.Inclusions, b.Inclusion(leaf))
 	}
 	proven, err := s.Open(bundle)

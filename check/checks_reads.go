@@ -19,7 +19,7 @@ func countsUnlessSplit(c *Case, test Test) {
 		}
 	}
 	for t := range f.signed {
-		opened[t.Sender] = opened[t.Sender] || t.lane() > 0
+		opened[t.Sender] = opened[t.Sender] || t.Lane() > 0
 	}
 
 	undelivered := func(t Transfer, r Read) bool { return cmp.Or(f.delivered[t], never) > r.Begin }

@@ -24,7 +24,7 @@ func TestChangesOfKeysGetTheVerdictsOfTheVectors(t *testing.T) {
 	}
 	must(json.Unmarshal(need(os.ReadFile("../docs/vectors.json")), &vectors))
 	c, v := NewCommittee(vectors.Genesis.JSON), vectors.Committees
-	if _, err := c.Open(v.Receipts[2].JSON.bundle()); err != errUnknownCommittee {
+	if _, err := c.Open(v.Receipts[2].JSON.Bundle()); err != errUnknownCommittee {
 		t.Errorf("before the rosters it says: %v", err)
 	}
 	for _, roster := range v.Rosters {
@@ -36,10 +36,10 @@ func TestChangesOfKeysGetTheVerdictsOfTheVectors(t *testing.T) {
 		}
 	}
 	for _, receipt := range v.Receipts {
-		need(c.Open(receipt.JSON.bundle()))
+		need(c.Open(receipt.JSON.Bundle()))
 	}
 	for i, receipt := range v.BadReceipts {
-		if _, err := c.Open(receipt.bundle()); err == nil {
+		if _, err := c.Open(receipt.Bundle()); err == nil {
 			t.Errorf("it takes bad receipt %d", i)
 		}
 	}

@@ -13,8 +13,8 @@ type Compact []byte
 
 // witnessesIn gives its witnesses in rising order of signer. Their counters are a C, which takes size bytes.
 func witnessesIn[C any](proof Compact, size int) (place ReadPlace, witnesses []WitnessOf[C], err error) {
-	d := decoder{in: proof}
-	place = ReadPlace{uint32(d.number(2)), uint16(d.number(2)), uint16(d.number(2))}
+	d := decoder{In: proof}
+	place = ReadPlace{uint32(d.Number(2)), uint16(d.Number(2)), uint16(d.Number(2))}
 	depth := 0
 	for at, width := place.Leaf, uint32(place.Leaves); width > 1; at, width = at/2, width-width/2 {
 		if at^1 < width {
@@ -23,14 +23,14 @@ func witnessesIn[C any](proof Compact, size int) (place ReadPlace, witnesses []W
 	}
 	padded := (size + 7) / 8 * 8
 	body := make([]byte, padded+32*depth)
-	for len(d.in) > 0 {
-		w := WitnessOf[C]{Signer: uint16(d.number(2)), Signature: Signature(d.take(64))}
-		for changes := d.number(1); changes > 0; changes-- {
-			at := 8 * int(d.number(1))
+	for len(d.In) > 0 {
+		w := WitnessOf[C]{Signer: uint16(d.Number(2)), Signature: Signature(d.Take(64))}
+		for changes := d.Number(1); changes > 0; changes-- {
+			at := 8 * int(d.Number(1))
 			if at >= len(body) {
 				return place, nil, errors.New("a word is beyond the path")
 			}
-			copy(body[at:], d.take(8))
+			copy(body[at:], d.Take(8))
 		}
 		if body[size-1] > 1 || slices.Max(body[size:padded]) > 0 {
 			return place, nil, errors.New("malformed counters")
@@ -42,7 +42,7 @@ func witnessesIn[C any](proof Compact, size int) (place ReadPlace, witnesses []W
 		witnesses = append(witnesses, w)
 	}
 	slices.SortFunc(witnesses, func(a, b WitnessOf[C]) int { return cmp.Compare(a.Signer, b.Signer) })
-	return place, witnesses, d.err
+	return place, witnesses, d.Err
 }
 
 // formFor has three reads in four ask for a compact proof.

@@ -168,9 +168,9 @@ func (c *Case) deduce() *Facts {
 			f.toHot = append(f.toHot, t)
 		}
 	}
-	slices.SortFunc(f.inOrder, func(a, b Transfer) int { return a.compare(b.Slot) })
+	slices.SortFunc(f.inOrder, func(a, b Transfer) int { return a.Compare(b.Slot) })
 	for i := len(f.inOrder) - 1; i > 0; i-- { // A transfer is certified only after those before it in its lane.
-		if later, t := f.inOrder[i], f.inOrder[i-1]; later.Sender == t.Sender && later.lane() == t.lane() {
+		if later, t := f.inOrder[i], f.inOrder[i-1]; later.Sender == t.Sender && later.Lane() == t.Lane() {
 			earliest(f.certified, t, f.certified[later])
 			if at, ok := f.delivered[later]; ok {
 				earliest(f.delivered, t, at)
@@ -305,10 +305,6 @@ func (c *Case) lost(node string, from, to, end Time) *Fault {
 }
 
 func validatorName(id int) string { return fmt.Sprint("validator", id) }
-
-func (t Transfer) String() string {
-	return fmt.Sprintf("%.10s#%d, of %d to %.10s", t.Sender.String(), t.Sequence, t.Amount, t.Recipient.String())
-}
 
 // beforeTheEnd are the checks that still mean something if the network stopped, so that there are no last reads.
 var beforeTheEnd = []string{"P5/late", "P9/behind", "P10/never-back", "D6/exit", "D6/hung", "D17/slow-read", "D23/blackout",

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"strings"
 	"sync"
+
+	"lanternpay"
 )
 
-const laneLength, laneCountersSize = 1 << 40, 97
+const laneLength, laneCountersSize = lanternpay.LaneLength, 97
 
 type (
 	LaneQuery struct {
@@ -34,16 +36,13 @@ type (
 	}
 )
 
-func (s Slot) lane() uint64  { return s.Sequence / laneLength }
-func (s Slot) count() uint64 { return s.Sequence % laneLength }
-
 func (r LaneReading) highest() uint64 { return r.Next / laneLength }
 
 func (c *Committee) VerifyLaneRead(q LaneQuery, p LaneProof) (LaneReading, error) {
 	if len(p.Witnesses) < quorum {
 		return LaneReading{}, errors.New("too few witnesses")
 	}
-	if err := c.mayAnswer(p.Committee); err != nil {
+	if err := c.MayAnswer(p.Committee); err != nil {
 		return LaneReading{}, err
 	}
 	var laneNext, next, held []uint64
@@ -54,7 +53,7 @@ func (c *Committee) VerifyLaneRead(q LaneQuery, p LaneProof) (LaneReading, error
 			return LaneReading{}, errors.New("malformed witnesses")
 		}
 		root, ok := climb(hash(0, q, own), p.Leaf, uint32(p.Leaves), w.Path)
-		if !ok || !c.signedBy(w.Signer, w.Signature, "lantern/lanes", p.Leaves, p.Committee, root) {
+		if !ok || !c.SignedBy(w.Signer, w.Signature, "lantern/lanes", p.Leaves, p.Committee, root) {
 			return LaneReading{}, errors.New("a witness did not sign this")
 		}
 		laneNext, next, held = append(laneNext, own.LaneNext), append(next, own.Next), append(held, own.Held)
@@ -112,5 +111,5 @@ func (f Final) lanes(a Address) []uint64 {
 
 func (f Final) settled(s Slot) bool {
 	lanes := f.lanes(s.Sender)
-	return s.lane() < uint64(len(lanes)) && s.count() < lanes[s.lane()]
+	return s.Lane() < uint64(len(lanes)) && s.Count() < lanes[s.Lane()]
 }

@@ -69,7 +69,7 @@ func learnClaims(reply []byte) {
 		return
 	}
 	for _, claim := range shown {
-		if claim.Life < 1<<56 && c.signedBy(claim.Signer, claim.Signature, "lantern/life", claim.Life) {
+		if claim.Life < 1<<56 && c.SignedBy(claim.Signer, claim.Signature, "lantern/life", claim.Life) {
 			claims.Lock()
 			claims.highest[claim.Signer] = max(claims.highest[claim.Signer], claim.Life)
 			claims.Unlock()

@@ -75,7 +75,7 @@ func (c *Committee) VerifyMany(q ManyQuery, p ManyProof) ([][]Witness, error) {
 	if len(p.Witnesses) < quorum || len(p.Counters) != len(q.Accounts) {
 		return nil, errors.New("too few witnesses, or the wrong number of counters")
 	}
-	if err := c.mayAnswer(p.Committee); err != nil {
+	if err := c.MayAnswer(p.Committee); err != nil {
 		return nil, err
 	}
 	var edges []Hash
@@ -96,7 +96,7 @@ func (c *Committee) VerifyMany(q ManyQuery, p ManyProof) ([][]Witness, error) {
 			witnesses[i] = append(witnesses[i], Witness{Signer: w.Signer, Counters: counters[i]})
 		}
 		root, ok := climbStretch(level, p.Leaf, uint32(p.Leaves), edges)
-		if !ok || signers[w.Signer] || !c.signedBy(w.Signer, w.Signature, "lantern/readout", p.Leaves, p.Committee, root) {
+		if !ok || signers[w.Signer] || !c.SignedBy(w.Signer, w.Signature, "lantern/readout", p.Leaves, p.Committee, root) {
 			return nil, errors.New("a witness is repeated, or did not sign this")
 		}
 		signers[w.Signer] = true

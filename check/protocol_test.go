@@ -27,7 +27,7 @@ func TestLineupsAndCommitteesGetTheVerdictsOfTheVectors(t *testing.T) {
 		_, _, _, err := c.VerifyPages(pages[0].Statement.UndecidedQuery, pages)
 		return err
 	}
-	if _, err := c.Open(v.Receipt.JSON.bundle()); err != nil {
+	if _, err := c.Open(v.Receipt.JSON.Bundle()); err != nil {
 		t.Errorf("it refuses the receipt: %v", err)
 	}
 	if err := list(v.Pages); err != nil {
@@ -36,7 +36,7 @@ func TestLineupsAndCommitteesGetTheVerdictsOfTheVectors(t *testing.T) {
 	if err := list(v.Mixed); err == nil || err.Error() != "the pages are under different lineups" {
 		t.Errorf("of mixed pages it says: %v", err)
 	}
-	_, ofReceipt := c.Open(v.Unknown.Receipt.JSON.bundle())
+	_, ofReceipt := c.Open(v.Unknown.Receipt.JSON.Bundle())
 	_, ofRead := c.VerifyRead(vectors.Query, v.Unknown.Read)
 	for _, err := range []error{ofReceipt, ofRead, list(v.Unknown.Pages)} {
 		if err != errUnknownCommittee {

@@ -101,9 +101,9 @@ func (k BlsKey) hint(salt []byte) uint16 {
 // Learn says whether the key is good.
 func (t *Till) Learn(signed SignedKey) bool {
 	s := signed.Statement
-	seatings := t.chain.Load().seatings
-	at := slices.IndexFunc(seatings, func(it seating) bool {
-		return t.signedAmong(it.keys, signed.Signer, signed.Signature, "lantern/short-key", s)
+	seatings := t.Committees()
+	at := slices.IndexFunc(seatings, func(it []Address) bool {
+		return t.SignedAmong(it, signed.Signer, signed.Signature, "lantern/short-key", s)
 	})
 	if s.Epoch != t.Epoch || at < 0 || !blsVerify([]BlsKey{s.Key}, "POP", s.Key[:], s.Possession) {
 		return false
@@ -113,13 +113,13 @@ func (t *Till) Learn(signed SignedKey) bool {
 	if t.keys == nil {
 		t.keys = map[Address][]BlsKey{}
 	}
-	if by := seatings[at].keys[signed.Signer]; len(t.keys[by]) < 2 && !slices.Contains(t.keys[by], s.Key) {
+	if by := seatings[at][signed.Signer]; len(t.keys[by]) < 2 && !slices.Contains(t.keys[by], s.Key) {
 		t.keys[by] = append(t.keys[by], s.Key)
 	}
 	return true
 }
 
-func (t *Till) known(validator int) []BlsKey { return t.certifiedBy(t.newest().keys[validator]) }
+func (t *Till) known(validator int) []BlsKey { return t.certifiedBy(t.Committees()[0][validator]) }
 
 func (t *Till) certifiedBy(key Address) []BlsKey {
 	t.mu.Lock()
@@ -128,9 +128,9 @@ func (t *Till) certifiedBy(key Address) []BlsKey {
 }
 
 // named gives the keys of a receipt's signers, if they all sat in this committee.
-func (t *Till) named(in seating, r Shares) (keys []BlsKey, signers []int, err error) {
+func (t *Till) named(in []Address, r Shares) (keys []BlsKey, signers []int, err error) {
 	for id, hint := range r.Signers {
-		known := t.certifiedBy(in.keys[id])
+		known := t.certifiedBy(in[id])
 		if i := slices.IndexFunc(known, func(k BlsKey) bool { return k.hint(r.Signature[:]) == hint }); i >= 0 {
 			keys, signers = append(keys, known[i]), append(signers, id)
 		} else if hint != 0 {
@@ -165,11 +165,11 @@ func (t *Till) Verify(code string) (settled Settled, signers []int, err error) {
 		return settled, nil, errors.New("malformed")
 	}
 	err = errUnknownKey
-	for _, in := range t.chain.Load().seatings { // Two keys of one seat may have the same hint.
+	for _, in := range t.Committees() { // Two keys of one seat may have the same hint.
 		keys, signers, unknown := t.named(in, r)
 		switch {
 		case unknown != nil:
-		case len(signers) < t.quorum():
+		case len(signers) < t.Quorum():
 			err = errors.New("no quorum")
 		case !blsVerify(keys, "SIG", slices.Concat([]byte("lantern/settled"), t.ID[:], signed), r.Signature):
 			err = errors.New("a wrong signature")

@@ -1,4 +1,4 @@
-package main
+package lanternpay
 
 // Following the rosters, which say whose keys hold the seats (docs/protocol.md, "Committees").
 
@@ -49,24 +49,23 @@ type chain struct {
 }
 
 var (
-	errUnknownCommittee = errors.New("it is from a committee that no known roster has formed")
-	errReplaced         = errors.New("it is from a committee whose keys have since changed")
+	ErrUnknownCommittee = errors.New("it is from a committee that no known roster has formed")
+	ErrReplaced         = errors.New("it is from a committee whose keys have since changed")
 )
 
-func NewCommittee(g Genesis) *Committee {
-	c, founders := &Committee{Genesis: g, ID: hash(4, g)}, seating{}
-	for _, v := range g.Validators {
-		founders.keys = append(founders.keys, v.Key)
+// Committees gives the keys of every committee that it knows, by seat. The newest comes first.
+func (n *Network) Committees() (all [][]Address) {
+	for _, s := range n.chain.Load().seatings {
+		all = append(all, slices.Clone(s.keys))
 	}
-	c.chain.Store(&chain{0, c.ID, uint32(g.Epoch >> 32), []seating{founders}})
-	return c
+	return all
 }
 
-func (c *Committee) newest() seating { return c.chain.Load().seatings[0] }
+func (n *Network) newest() seating { return n.chain.Load().seatings[0] }
 
 // keysOf gives none for a committee that is not known.
-func (c *Committee) keysOf(number uint16) []Address {
-	for _, s := range c.chain.Load().seatings {
+func (n *Network) keysOf(number uint16) []Address {
+	for _, s := range n.chain.Load().seatings {
 		if s.number == number {
 			return s.keys
 		}
@@ -74,20 +73,20 @@ func (c *Committee) keysOf(number uint16) []Address {
 	return nil
 }
 
-// mayAnswer says whether a committee's word on the present counts.
-func (c *Committee) mayAnswer(number uint16) error {
-	if c.keysOf(number) == nil {
-		return errUnknownCommittee
-	} else if number != c.newest().number {
-		return errReplaced
+// MayAnswer says whether a committee's word on the present counts.
+func (n *Network) MayAnswer(number uint16) error {
+	if n.keysOf(number) == nil {
+		return ErrUnknownCommittee
+	} else if number != n.newest().number {
+		return ErrReplaced
 	}
 	return nil
 }
 
 // Follow takes in the next open roster.
-func (c *Committee) Follow(p ProvedRoster) error {
-	was, r, id := c.chain.Load(), p.Roster, hash(11, p.Roster)
-	if r.Number != was.number+1 || r.Previous != was.id || r.Protocol < was.protocol || p.Step != "open" || p.Committee != c.newest().number {
+func (n *Network) Follow(p ProvedRoster) error {
+	was, r, id := n.chain.Load(), p.Roster, Digest(11, p.Roster)
+	if r.Number != was.number+1 || r.Previous != was.id || r.Protocol < was.protocol || p.Step != "open" || p.Committee != n.newest().number {
 		return errors.New("it is not the next open roster, by the committee in office")
 	}
 	ballot := []any{p.Turn, uint8(2), id}
@@ -95,12 +94,12 @@ func (c *Committee) Follow(p ProvedRoster) error {
 		ballot = slices.Insert(ballot, 0, any(uint64(math.MaxUint64)), any(LineupID{Committee: p.Committee}))
 	}
 	for i, s := range p.Signatures {
-		if i > 0 && s.Signer <= p.Signatures[i-1].Signer || !c.signedBy(s.Signer, s.Signature, "lantern/ballot", ballot...) {
+		if i > 0 && s.Signer <= p.Signatures[i-1].Signer || !n.SignedBy(s.Signer, s.Signature, "lantern/ballot", ballot...) {
 			return errors.New("a ballot is out of order, or not a member's")
 		}
 	}
 
-	next, changed := seating{r.Number, slices.Clone(c.newest().keys)}, 0
+	next, changed := seating{r.Number, slices.Clone(n.newest().keys)}, 0
 	for _, d := range r.Descriptors {
 		if int(d.Seat) < len(next.keys) && next.keys[d.Seat] == d.Member.Key {
 			continue
@@ -111,13 +110,15 @@ func (c *Committee) Follow(p ProvedRoster) error {
 		}
 		next.keys[d.Seat], changed = d.Member.Key, changed+1
 	}
-	if len(p.Signatures) < c.quorum() || changed > len(next.keys)-c.quorum() {
+	if len(p.Signatures) < n.Quorum() || changed > len(next.keys)-n.Quorum() {
 		return errors.New("too few have signed it, or it changes too many keys")
 	}
 	seatings := was.seatings
 	if changed > 0 {
 		seatings = append([]seating{next}, seatings...)
 	}
-	c.chain.Store(&chain{r.Number, id, r.Protocol, seatings})
+	if !n.chain.CompareAndSwap(was, &chain{r.Number, id, r.Protocol, seatings}) {
+		return errors.New("another roster was taken in meanwhile")
+	}
 	return nil
 }
