@@ -12,11 +12,12 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use lantern_client::{Branch, Challenge, Listing, OutsideSigner as _, Reserves, ReservesWriter};
 use lantern_pkcs11::Hsm;
 use lantern_protocol::{Address, MAX_BATCH, Network, Signature};
+use lantern_table::read_signed_addresses;
 use rayon::prelude::*;
 use serde_json::json;
 use std::{
     fs::File,
-    io::{BufRead as _, BufReader, BufWriter, Read as _, Write as _},
+    io::{BufReader, BufWriter, Write as _},
     os::unix::fs::PermissionsExt as _,
     path::{Path, PathBuf},
 };
@@ -51,7 +52,7 @@ pub struct Sign {
 
 #[derive(clap::Args)]
 pub struct Prove {
-    /// Files that `sign` wrote, or that have only an address on each line
+    /// Files that `sign` wrote, or any text or CSV files with one address on each line
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// The new file for the proof
@@ -125,9 +126,11 @@ async fn prove(args: &Prove, out: Output) -> Result<()> {
     drop(draft(&args.out)?);
     let mut accounts = Vec::new();
     for path in &args.files {
-        read_listings(path, &mut accounts, out).with_context(|| cannot_read(path))?;
+        let file = File::open(path).with_context(|| cannot_read(path))?;
+        let bar = out.progress("reading", file.metadata()?.len());
+        let listed = read_signed_addresses(bar.wrap_read(file));
+        accounts.extend(listed.with_context(|| path.display().to_string())?);
     }
-    ensure!(!accounts.is_empty(), "those files name no account");
     accounts.par_sort_unstable_by_key(|it| (it.0, it.1.is_none()));
     accounts.dedup_by_key(|it| it.0);
 
@@ -249,33 +252,6 @@ fn describe(network: &Network, reserves: &Reserves) -> (serde_json::Value, Strin
         test.unwrap_or_default(),
     );
     (value, text)
-}
-
-/// Adds the lines of a file, each an address and perhaps a comma and a signature.
-fn read_listings(path: &Path, accounts: &mut Vec<Listing>, out: Output) -> Result<()> {
-    let file = File::open(path)?;
-    let bar = out.progress("reading", file.metadata()?.len());
-    let (mut file, mut line) = (BufReader::new(bar.wrap_read(file)), String::new());
-    let parse = |line: &str| {
-        let (address, signature) = line
-            .split_once(',')
-            .map_or((line, None), |it| (it.0, Some(it.1)));
-        let address = address.parse().ok().filter(|it: &Address| !it.is_weak())?;
-        Some((address, signature.map(str::parse).transpose().ok()?))
-    };
-    for number in 1.. {
-        line.clear();
-        if file.by_ref().take(1_024).read_line(&mut line)? == 0 {
-            break;
-        }
-        if !line.trim().is_empty() {
-            let listing = parse(line.trim());
-            accounts.push(listing.with_context(|| {
-                format!("line {number} is not an address, or an address and a signature")
-            })?);
-        }
-    }
-    Ok(())
 }
 
 /// A file that [`keep`] makes appear whole at `path`, where there must be nothing.

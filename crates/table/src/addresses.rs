@@ -10,7 +10,7 @@ use crate::{
 };
 use anyhow::{Context as _, Result, bail, ensure};
 use csv::ByteRecord;
-use lantern_protocol::Address;
+use lantern_protocol::{Address, Invalid, Signature};
 use std::io::Read;
 
 /// Room for a million addresses, each with a few other cells.
@@ -21,14 +21,41 @@ const MAX_ABOVE: usize = 1_000;
 
 /// The one address in each row of `file`. Only empty rows, a title and a heading may have none.
 pub fn read_addresses(file: impl Read) -> Result<Vec<Address>> {
+    read(file, MAX_BYTES, |address, _| Ok(address))
+}
+
+/// The same, each with the signature in its row, if that has one. It has room for a whole keyring's.
+pub fn read_signed_addresses(file: impl Read) -> Result<Vec<(Address, Option<Signature>)>> {
+    read(file, 64 * MAX_BYTES, |address, record| {
+        ensure!(!address.is_weak(), Invalid::WeakKey);
+        let mut found = None;
+        for cell in cells(record) {
+            // A hash has half as many digits, and may be in any sheet.
+            let is_one = |it: &&str| it.len() > size_of::<Signature>();
+            for word in words(&cell).filter(is_one) {
+                ensure!(found.is_none(), "it has more than one signature");
+                let signature = word.to_ascii_lowercase().parse();
+                found = Some(signature.ok().context("its signature is damaged")?);
+            }
+        }
+        Ok((address, found))
+    })
+}
+
+fn read<T>(
+    file: impl Read,
+    most: u64,
+    row: impl Fn(Address, &ByteRecord) -> Result<T>,
+) -> Result<Vec<T>> {
     let mut text = Vec::new();
-    let length = text_of(file).take(MAX_BYTES).read_to_end(&mut text)?;
+    let length = text_of(file).take(most).read_to_end(&mut text)?;
     ensure!(
-        (length as u64) < MAX_BYTES,
-        "it is too long; split it into parts under 256 MiB"
+        (length as u64) < most,
+        "it is too long; split it into parts under {} MiB",
+        most >> 20
     );
 
-    addresses(Records::new(&text[..], separator_of(&text)))
+    addresses(Records::new(&text[..], separator_of(&text)), row)
 }
 
 /// The first separator that leaves the first address alone in its cell. A plain list needs none.
@@ -45,7 +72,10 @@ fn separator_of(text: &[u8]) -> u8 {
     SEPARATORS.into_iter().find(fits).unwrap_or(SEPARATORS[0])
 }
 
-fn addresses(mut records: Records<'_>) -> Result<Vec<Address>> {
+fn addresses<T>(
+    mut records: Records<'_>,
+    row: impl Fn(Address, &ByteRecord) -> Result<T>,
+) -> Result<Vec<T>> {
     let (mut accounts, mut above) = (Vec::new(), Vec::new());
     let mut record = ByteRecord::new();
     while let Some(line) = records.next(&mut record)? {
@@ -54,7 +84,7 @@ fn addresses(mut records: Records<'_>) -> Result<Vec<Address>> {
                 if let Some(line) = row_among(&std::mem::take(&mut above), column) {
                     bail!("line {line} has no address, or a damaged one");
                 }
-                accounts.push(address);
+                accounts.push(row(address, &record).with_context(|| format!("line {line}"))?);
             }
             None if above.len() == MAX_ABOVE => bail!("its first {line} lines have no address"),
             None if accounts.is_empty() => above.push((line, record.clone())),
@@ -133,6 +163,25 @@ mod tests {
             format!("Customers\n---\n{A}\r{B}").into(),
         ] {
             assert_eq!(read_addresses(&file[..]).unwrap(), [A, B]);
+        }
+    }
+
+    /// Bug Z4823.
+    #[test]
+    fn signatures_survive_a_spreadsheet_and_a_damaged_one_names_its_line() {
+        let [a, b] = [1, 2].map(|it| lantern_protocol::SecretKey::from_seed(&[it; 32]).address());
+        let (signature, hash) = (Signature([0xab; 64]), "cd".repeat(32));
+        let loud = signature.to_string().to_uppercase();
+        for file in [
+            format!("{a},{signature}\n{b}\n"),
+            format!("\u{feff}Address;Signature\r\n\"{a}\";\"{loud}\"\r\n{b};{hash}\r\n"),
+        ] {
+            let read = read_signed_addresses(file.as_bytes()).unwrap();
+            assert_eq!(read, [(a, Some(signature)), (b, None)]);
+        }
+        for end in [&loud[1..], &format!("{loud},{loud}")] {
+            let error = read_signed_addresses(format!("{a}\n{b},{end}").as_bytes());
+            assert_eq!(error.unwrap_err().to_string(), "line 2");
         }
     }
 

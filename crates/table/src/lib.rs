@@ -19,7 +19,7 @@ mod title;
 mod units;
 mod words;
 
-pub use addresses::read_addresses;
+pub use addresses::{read_addresses, read_signed_addresses};
 pub use columns::Kind;
 pub use numbers::Money;
 
