@@ -2,11 +2,16 @@
 //!
 //! A move has no id, and needs no history: to repeat it can only move more of what should go. So it is never unsure, and
 //! starts again whenever someone else's transfer gets in its way.
+//!
+//! A thief who pays in a loop would beat every try that begins with a read. But the receipt that beats a move says exactly what
+//! is left, and that the next slot is due. So the next few tries are signed on that alone. Behind a thief who pays in runs,
+//! only a read catches up.
 
-use super::{Payment, Wallet, sign::available};
+use super::{Payment, SHORT, Wallet, outbox::Tally, sign::available, sync::Synced};
 use crate::Error;
-use lantern_protocol::{Address, Receipt, Verified};
+use lantern_protocol::{Address, Receipt, Transfer, Verified};
 use lantern_wallet_rules::{Hold, PATIENCE};
+use std::slice;
 use tokio::time::sleep;
 
 /// What a move did, and what it had to leave.
@@ -83,25 +88,81 @@ impl Wallet {
         {
             synced = self.sync_before_signing().await?;
         }
-        let mut left = available(self.client.network(), synced.credited, synced.tally);
-        let payment = Payment {
-            recipient: to,
-            amount: left.try_into().unwrap_or(u64::MAX),
-            ..Payment::default()
+        let end = synced.tally.next + SHORT as u64;
+        let (left, receipt) = loop {
+            let left = available(self.client.network(), synced.credited, synced.tally);
+            if left == 0 {
+                break (0, None);
+            }
+            let payment = Payment {
+                recipient: to,
+                amount: left.try_into().unwrap_or(u64::MAX),
+                ..Payment::default()
+            };
+            match self.pay_on(&payment, synced).await {
+                Err(Error::RecipientUnopened { .. }) => break (left, None),
+                Err(Error::Beaten(winner))
+                    if winner.inclusion.earlier.is_empty()
+                        && synced.tally.next < end
+                        && !self.client.time_left().is_zero() =>
+                {
+                    let next = self.past(synced, payment.amount, *winner.transfer());
+                    synced = next.await?.ok_or(Error::Beaten(winner))?;
+                }
+                paid => break (left - u128::from(payment.amount), Some(paid?)),
+            }
         };
-        let receipt = match left {
-            0 => None,
-            _ => match self.pay(payment).await {
-                Err(Error::RecipientUnopened { .. }) => None,
-                paid => Some(paid?),
-            },
-        };
-        left -= u128::from(receipt.as_ref().map_or(0, |it| it.transfer().amount));
         let holds = self.holds().await?;
         Ok(Moved {
             receipt,
             left,
             holds,
         })
+    }
+
+    /// Pays with no read after the one that gave `synced`.
+    async fn pay_on(&self, payment: &Payment, synced: Synced) -> Result<Verified<Receipt>, Error> {
+        let is_stale = move |books: &super::Transaction<'_>| {
+            let is_taken = books.by_sequence(synced.tally.next)?.is_some();
+            Ok(is_taken || books.tally()? != Some(synced.tally))
+        };
+        let (signed, _) = {
+            let _shared = self.signing.read().await;
+            (self.sign_unless(1, slice::from_ref(payment), Some(synced), is_stale)).await?
+        };
+        match signed.first() {
+            Some(signed) => self.confirm(signed.transfer).await,
+            None => Err(Error::UnknownTransfers(1)),
+        }
+    }
+
+    /// Where the account stands now that `winner` has beaten a move of `amount`, which was signed on `synced`. Only a read can
+    /// say, if anything else has been signed here since, or if nothing seems left.
+    async fn past(
+        &self,
+        synced: Synced,
+        amount: u64,
+        winner: Transfer,
+    ) -> Result<Option<Synced>, Error> {
+        let after = |amount: u64| Tally {
+            next: synced.tally.next + 1,
+            debited: synced.tally.debited + u128::from(amount),
+        };
+        let (signed, tally) = (after(amount), after(winner.amount));
+        if available(self.client.network(), synced.credited, tally) == 0 {
+            return Ok(None);
+        }
+        self.transact(move |books| {
+            if books.tally()? != Some(signed) {
+                return Ok(None);
+            }
+            books.set_tally(tally)?;
+            Ok(Some(Synced {
+                tally,
+                settled: tally.next,
+                ..synced
+            }))
+        })
+        .await
     }
 }

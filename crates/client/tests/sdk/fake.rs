@@ -137,6 +137,8 @@ pub struct Ledger {
     pub withheld: Vec<Transfer>,
     /// Transfers that settle just before the next that a gateway is sent.
     pub rivals: Vec<Transfer>,
+    /// Whether no read is answered once they have.
+    pub reads_end_with_rivals: bool,
     /// An opening that settles once its lane has been read. Reads of the lane below wait for that.
     pub opens_once_read: Option<Transfer>,
     /// The query of every subscription.
@@ -295,6 +297,9 @@ impl Fake {
         ledger.seen.push(transfer);
         for rival in std::mem::take(&mut ledger.rivals) {
             ledger.settled.insert(rival.slot(), rival);
+            if ledger.reads_end_with_rivals {
+                ledger.reads_left = Some(0);
+            }
         }
         if ledger.forgets_votes && ledger.settled.contains_key(&transfer.slot()) {
             return Err(Code::ReceiptExpired);

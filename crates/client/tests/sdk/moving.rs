@@ -56,3 +56,21 @@ async fn too_little_to_open_the_new_account_is_reported_as_left() {
     let moved = wallet.move_all(unopened()).await.unwrap();
     assert_eq!((moved.amount(), moved.left), (0, 3));
 }
+
+/// Bug Z4821. A thief who pays in a loop has signed again by the time that any read ends.
+#[tokio::test]
+async fn a_move_that_is_beaten_is_signed_again_with_no_read() {
+    let fake = Fake::new();
+    let ((wallet, _folder), to) = (wallet(&fake).await, key(9).address());
+    let thefts = (0..3).map(|slot| transfer(wallet.address(), slot, key(8).address(), 20));
+    fake.ledger().rivals.extend(thefts);
+    fake.ledger().reads_end_with_rivals = true;
+    let moved = wallet.move_all(to).await.unwrap();
+    assert_eq!((moved.amount(), moved.left), (FUNDS - RESERVE - 60, 0));
+
+    // Its books are right afterwards.
+    let refund = transfer(key(8).address(), 0, wallet.address(), 7);
+    fake.ledger().settled.insert(refund.slot(), refund);
+    fake.ledger().reads_left = None;
+    assert_eq!(wallet.move_all(to).await.unwrap().amount(), 7);
+}
