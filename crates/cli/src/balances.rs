@@ -19,7 +19,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let accounts = read_addresses(file).with_context(|| args.file.display().to_string())?;
 
     let client = args.client.connect()?;
-    let balances = client.read_many(&accounts).await?;
+    let bar = out.progress("reading", accounts.len() as u64);
+    let balances = client.read_many_showing(&accounts, move |it| bar.set_position(it as u64));
+    let balances = balances.await?;
     let (mut values, mut lines) = (Vec::new(), Vec::new());
     for (address, balance) in accounts.iter().zip(balances) {
         let counters = balance.counters;

@@ -346,3 +346,78 @@ async fn screening_refuses_a_payout_and_holds_a_deposit_across_a_restart() {
     keyring.pay(0, it.to_bob("a", 10)).await.unwrap();
     assert_eq!(it.bob_got(), 10);
 }
+
+/// Bug Z4820.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_is_screened_before_it_is_spent_even_from_a_copy_that_never_held_it() {
+    let it = Exchange::start();
+    it.open("keyring", 2).await.close().await;
+    it.copy("keyring", "old");
+    it.fund(0..2).await;
+    for folder in ["keyring", "old", "from-the-phrase"] {
+        let keyring = it.open(folder, 2).await.with_screen(|asked| match asked {
+            Screened::Payout { .. } => Ok(true),
+            Screened::Deposit(deposit) => Ok(deposit.account != 0),
+        });
+        // No stream is read. The indexer may still be starting.
+        let pay = async |account| loop {
+            match keyring.pay(account, it.to_bob(account, 10)).await {
+                Err(Error::Unanswered(_)) => {}
+                paid => return paid,
+            }
+        };
+        let paid = timeout(PATIENCE, pay(0)).await.unwrap();
+        assert!(
+            matches!(paid, Err(Error::InsufficientFunds { .. })),
+            "{paid:?}"
+        );
+        assert_eq!(keyring.held().await.unwrap()[0].account, 0);
+        timeout(PATIENCE, pay(1)).await.unwrap().unwrap();
+        let (allowed, _) = take(&mut keyring.deposits(None).await.unwrap(), 1).await;
+        assert_eq!(allowed[0].account, 1);
+    }
+    assert_eq!(it.bob_got(), 10);
+}
+
+/// Bug Z4822.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_keyring_fetches_what_all_its_accounts_sent_together() {
+    let (it, count) = (Exchange::start(), 400);
+    let first = it.open("first", count).await;
+    let alice = Wallet::open(&it.net.path("localnet/wallets/alice"), it.client()).unwrap();
+    let welcome = |recipient| Payment {
+        recipient,
+        amount: 20,
+        ..Payment::default()
+    };
+    let addresses = first.addresses(0..count).await.unwrap();
+    let welcomes = Vec::from_iter(addresses.into_iter().map(welcome));
+    alice.pay_all(&welcomes, |_| ()).await.unwrap();
+    let list = Vec::from_iter((0..count).map(|account| (account, it.to_bob(account, 10))));
+    let paid = first.pay_all(list.clone(), |_| ()).await;
+    let paid = Vec::from_iter(paid.into_iter().map(Result::unwrap));
+    let history = it.client().history().unwrap().clone();
+    let is_indexed = async {
+        while !(history.status().await).is_ok_and(|it| it.transfers >= 2 * u64::from(count)) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, is_indexed).await.unwrap();
+
+    // Nobody asks about account 0. A starved machine may start the others so slowly that they never queue.
+    let has_fetched_it = async {
+        for folder in 0.. {
+            let restored = it.open(&format!("restored-{folder}"), count).await;
+            let again = restored.pay_all(list[1..].into(), |_| ()).await;
+            assert_eq!(
+                Vec::from_iter(again.into_iter().map(Result::unwrap)),
+                paid[1..]
+            );
+            if let Some(receipt) = restored.receipt(paid[0].slot()).await.unwrap() {
+                return assert_eq!(*receipt.transfer(), paid[0]);
+            }
+        }
+    };
+    timeout(PATIENCE, has_fetched_it).await.unwrap();
+    assert_eq!(it.bob_got(), 10 * u64::from(count));
+}

@@ -13,6 +13,7 @@ mod inbox;
 mod outbox;
 mod pay;
 mod recall;
+mod screening;
 mod store;
 mod turns;
 
@@ -75,6 +76,10 @@ struct Shared {
     accounts: Accounts,
     /// The sum of each account's held deposits, which it may not spend.
     held: Mutex<HashMap<u32, u128>>,
+    /// Held while deposits are screened.
+    screening: tokio::sync::Mutex<()>,
+    /// Which indexer is being read for what all the accounts sent. It is held for a page.
+    sifting: tokio::sync::Mutex<usize>,
     turns: Turns,
     batches: Batches,
     alone: Semaphore,
@@ -94,7 +99,10 @@ impl Keyring {
         let path = |name| folder.join(format!("keyring-{}-{name}", network.id()));
         let owner = branch.key(0).address();
         let (outbox, ()) = Store::open(&path("outbox.sqlite"), owner, outbox::SCHEMA, |_| Ok(()))?;
-        let load = |db: &_| Ok((inbox::opened(db)?, inbox::held_sums(db)?));
+        let load = |db: &_| {
+            inbox::upgrade(db)?;
+            Ok((inbox::opened(db)?, inbox::held_sums(db)?))
+        };
         let (inbox, (opened, held)) =
             Store::open(&path("inbox.sqlite"), owner, inbox::SCHEMA, load)?;
         let shared = Shared {
@@ -104,6 +112,8 @@ impl Keyring {
             lent: path("lent"),
             accounts: Accounts::new(opened),
             held: held.into(),
+            screening: Default::default(),
+            sifting: Default::default(),
             turns: Turns::default(),
             batches: Batches::default(),
             alone: Semaphore::new(ALONE_AT_ONCE),
@@ -118,6 +128,7 @@ impl Keyring {
 
     /// This keyring, with a hook that says whether to allow each payout and deposit. It may block, and is called on many
     /// threads at once. A payout that it does not allow is [refused](Error::Refused), and a deposit is [held](Self::held).
+    /// If the client has an indexer, an account spends only deposits that the hook has allowed, or that were released.
     pub fn with_screen(
         self,
         screen: impl Fn(&Screened) -> Result<bool, ScreenError> + Send + Sync + 'static,
@@ -162,16 +173,6 @@ impl Keyring {
     /// Lets go of the folder, as dropping every clone does. Later calls fail, and what is pending stays so.
     pub async fn close(&self) {
         tokio::join!(self.shared.outbox.close(), self.shared.inbox.close());
-    }
-
-    /// Whether the hook allows each of `all`.
-    async fn allows(&self, all: Vec<Screened>) -> Result<Vec<bool>, Error> {
-        let Some(screen) = self.screen.clone() else {
-            return Ok(vec![true; all.len()]);
-        };
-        let asking = tokio::task::spawn_blocking(move || all.iter().map(&*screen).collect());
-        let answers = asking.await.unwrap_or_else(|panic| Err(panic.into()));
-        answers.map_err(Error::Screen)
     }
 }
 

@@ -3,13 +3,20 @@
 use crate::{
     errors::{bad_link, failed, invalid, parse, raise},
     values::{Balance, Paid, PaymentLink, Receipt},
-    waiting::{duration, wait},
+    waiting::{duration, show, wait, wait_showing},
 };
 use lantern_client::{self as client, Payments};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{self as protocol, Address, Slot, Verify as _};
 use pyo3::prelude::*;
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 use tokio::sync::Mutex;
 
 #[pyclass(module = "lantern_pay", frozen)]
@@ -120,7 +127,12 @@ impl Client {
     }
 
     fn balances(&self, py: Python<'_>, accounts: Vec<String>) -> PyResult<Vec<Balance>> {
-        let read = wait(py, self.0.read_many(&parse_all(&accounts)?))?;
+        let (accounts, done) = (parse_all(&accounts)?, AtomicUsize::new(0));
+        let work = (self.0).read_many_showing(&accounts, |it| done.store(it, Relaxed));
+        let read = wait_showing(py, work, || match done.load(Relaxed) {
+            0 => Ok(()),
+            done => show(py, ("reading", done, accounts.len())),
+        })?;
         Ok(read
             .map_err(failed)?
             .into_iter()

@@ -71,6 +71,15 @@ impl Client {
     /// A quorum read of each of `accounts`, in their order. Each 1,024 share one request and one set of signatures, and the
     /// timeout bounds each request. It is no snapshot: a payment between two of them that is made meanwhile may show in only one.
     pub async fn read_many(&self, accounts: &[Address]) -> Result<Vec<Balance>, Error> {
+        self.read_many_showing(accounts, |_| ()).await
+    }
+
+    /// The same, and tells `progress` how many it has read.
+    pub async fn read_many_showing(
+        &self,
+        accounts: &[Address],
+        mut progress: impl FnMut(usize),
+    ) -> Result<Vec<Balance>, Error> {
         let count = self.gateways.len();
         let read = |(turn, accounts): (usize, &[Address])| {
             let mut client = self.clone();
@@ -83,10 +92,13 @@ impl Client {
             })
         };
         let reads = Vec::from_iter(accounts.chunks(MAX_QUERIES).enumerate().map(read));
-        stream::iter(reads)
-            .buffered(LISTS_AT_ONCE * count)
-            .try_concat()
-            .await
+        let mut lists = stream::iter(reads).buffered(LISTS_AT_ONCE * count);
+        let mut balances = Vec::with_capacity(accounts.len());
+        while let Some(list) = lists.try_next().await? {
+            balances.extend(list);
+            progress(balances.len());
+        }
+        Ok(balances)
     }
 
     async fn read_list(self, query: ManyQuery) -> Result<Vec<Balance>, Error> {

@@ -163,14 +163,10 @@ impl Keyring {
     pub async fn balances(
         &self,
         accounts: Range<u32>,
-        mut progress: impl FnMut(usize),
+        progress: impl FnMut(usize),
     ) -> Result<Vec<Balance>, Error> {
-        let (addresses, mut balances) = (self.addresses(accounts).await?, Vec::new());
-        for addresses in addresses.chunks(4 * MAX_BATCH * self.client.gateway_count()) {
-            balances.extend(self.client.read_many(addresses).await?);
-            progress(balances.len());
-        }
-        Ok(balances)
+        let addresses = self.addresses(accounts).await?;
+        self.client.read_many_showing(&addresses, progress).await
     }
 
     pub(super) fn check_opened(&self, account: u32) -> Result<(), Error> {

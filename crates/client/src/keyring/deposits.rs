@@ -1,14 +1,13 @@
 //! The stream of deposits to all of a keyring's accounts. It is read from the inbox, so a cursor resumes it exactly.
 
 use super::{
-    Keyring, Screened,
+    Keyring,
     accounts::Listed,
     follow::News,
     inbox::{self, Mark, Stored},
-    lock,
 };
 use crate::Error;
-use lantern_protocol::{MAX_BATCH, Slot, Transfer};
+use lantern_protocol::{MAX_BATCH, Transfer};
 use std::{collections::BTreeMap, convert::Infallible};
 use tokio::{sync::watch, task::JoinSet};
 
@@ -45,7 +44,7 @@ pub struct Deposits {
     _tasks: JoinSet<Infallible>,
 }
 
-fn deposit(listed: &Listed, (_, account, transfer): Stored) -> Deposit {
+pub(super) fn deposit(listed: &Listed, (_, account, transfer): Stored) -> Deposit {
     Deposit {
         account,
         from_account: listed.account_of(&transfer.sender),
@@ -82,57 +81,6 @@ impl Keyring {
             _tasks: tasks,
         })
     }
-
-    /// The deposits that [screening](Self::with_screen) has kept out of the stream. Their accounts cannot spend them.
-    pub async fn held(&self) -> Result<Vec<Deposit>, Error> {
-        let (held, table) = (
-            self.shared.inbox.run(inbox::held).await?,
-            self.table().await?,
-        );
-        let listed = table.read();
-        Ok(held.into_iter().map(|it| deposit(&listed, it)).collect())
-    }
-
-    /// Lets the held deposit in `slot` into the stream. Says whether there was one.
-    pub async fn release(&self, slot: Slot) -> Result<bool, Error> {
-        self.change_holds(move |db| Ok(inbox::release(db, slot)?.is_some()))
-            .await
-    }
-
-    /// Runs `work`, which says whether it has held or released anything. It ends even if its caller goes.
-    async fn change_holds(
-        &self,
-        work: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<bool> + Send + 'static,
-    ) -> Result<bool, Error> {
-        let shared = self.shared.clone();
-        let change = tokio::spawn(async move {
-            let has_changed = shared.inbox.run(work).await?;
-            if has_changed {
-                let held = shared.clone();
-                let load = move |db: &_| inbox::held_sums(db).map(|it| *lock(&held.held) = it);
-                shared.inbox.run(load).await?;
-            }
-            Ok(has_changed)
-        });
-        change.await.expect("a transaction does not panic")
-    }
-
-    /// Screens the next deposits. Says whether there were any.
-    async fn screen_deposits(&self) -> Result<bool, Error> {
-        let unscreened = |db: &_| inbox::unscreened(db, MAX_BATCH);
-        let mut new = self.shared.inbox.run(unscreened).await?;
-        let Some(&(last, ..)) = new.last() else {
-            return Ok(false);
-        };
-        new.retain(|(.., transfer)| transfer.sender != transfer.recipient);
-        let table = self.table().await?;
-        let asked = new.iter().map(|&it| deposit(&table.read(), it));
-        let allowed = self.allows(asked.map(Screened::Deposit).collect()).await?;
-        let verdicts = Vec::from_iter(new.into_iter().zip(allowed));
-        self.change_holds(move |db| inbox::screen(db, last, &verdicts))
-            .await?;
-        Ok(true)
-    }
 }
 
 impl Deposits {
@@ -156,7 +104,7 @@ impl Deposits {
             if found.is_some_and(|found| found != hash) {
                 return Err(Error::ForeignCursor);
             }
-            if page.is_empty() && self.keyring.screen_deposits().await? {
+            if page.is_empty() && self.keyring.screen_deposits(u64::MAX).await? {
                 continue;
             }
             // A folder that was restored may come to the same stream again, but has had its chance.

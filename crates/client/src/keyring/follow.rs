@@ -23,7 +23,7 @@ use tokio::{
 };
 
 /// How long after an empty page an indexer is asked again. It looks at validators' feeds half as often.
-const POLL: Duration = Duration::from_millis(100);
+pub const POLL: Duration = Duration::from_millis(100);
 
 /// An indexer's position is its clock in milliseconds, times two to this power.
 const POSITION_BITS: u32 = 21;
@@ -190,7 +190,7 @@ impl Keyring {
     }
 
     /// Copies an account's deposits from an indexer, newest first, until it lacks none. Then it asks for its opening balance.
-    async fn copy_received(&self, indexer: &History, account: u32) -> Result<(), Error> {
+    pub(super) async fn copy_received(&self, indexer: &History, account: u32) -> Result<(), Error> {
         let (store, address) = (&self.shared.inbox, self.address(account)?);
         let mut search = Search {
             direction: Some(Direction::In),

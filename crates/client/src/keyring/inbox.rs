@@ -38,6 +38,18 @@ pub const SCHEMA: &str = "
     CREATE INDEX lacking ON credits (account) WHERE proved > known OR has_past;
     CREATE TABLE places (indexer TEXT PRIMARY KEY, after BLOB NOT NULL);";
 
+/// Adds `latest` to `credits`: no deposit to that account has a higher id.
+pub fn upgrade(db: &Connection) -> Result<()> {
+    if db.column_exists(None, "credits", "latest")? {
+        return Ok(());
+    }
+    let select = "SELECT ifnull(max(id), 0) FROM deposits";
+    let last: u64 = db.query_row(select, [], |row| row.get(0))?;
+    db.execute_batch(&format!(
+        "ALTER TABLE credits ADD latest INTEGER NOT NULL DEFAULT {last}"
+    ))
+}
+
 /// A row of `deposits`: its id, its account and its transfer.
 pub type Stored = (u64, u32, Transfer);
 
@@ -112,10 +124,20 @@ fn know(db: &Connection, account: u32, more: u128) -> Result<()> {
     let known = select.query_row([account], |row| number(row, 0));
     let known = known.optional()?.unwrap_or(0) + more;
     let mut update = db.prepare_cached(
-        "INSERT INTO credits (account, known) VALUES (?1, ?2)
-         ON CONFLICT DO UPDATE SET known = ?2, has_past = has_past AND proved != ?2",
+        "INSERT INTO credits (account, known, latest) VALUES (?1, ?2, (SELECT ifnull(max(id), 0) FROM deposits))
+         ON CONFLICT DO UPDATE SET known = ?2, latest = excluded.latest, has_past = has_past AND proved != ?2",
     )?;
     (update.execute(params![account, known.to_be_bytes()])).map(drop)
+}
+
+/// How much of what `account` was credited is known here, and the id up to which deposits must be screened to cover that, if
+/// they are not.
+pub fn known(db: &Connection, account: u32) -> Result<(u128, Option<u64>)> {
+    let mut select = db.prepare_cached(
+        "SELECT known, iif(latest > screened, latest, NULL) FROM credits, progress WHERE account = ?",
+    )?;
+    let known = select.query_row([account], |row| Ok((number(row, 0)?, row.get(1)?)));
+    Ok(known.optional()?.unwrap_or_default())
 }
 
 /// Counts what the genesis gave `account`, once.
@@ -129,13 +151,22 @@ pub fn note_opening(db: &Connection, account: u32, opening: u64) -> Result<()> {
 
 /// Notes quorum reads of the accounts from `first` on, which may be those that open them.
 pub fn note_reads(db: &Connection, first: u32, reads: &[Balance], opens: bool) -> Result<()> {
+    let credits = (first..).zip(reads.iter().map(|read| read.counters.credited));
+    note_credits(db, credits, opens)
+}
+
+/// The same, for any accounts, each with what it was credited.
+pub fn note_credits(
+    db: &Connection,
+    credits: impl IntoIterator<Item = (u32, u128)>,
+    opens: bool,
+) -> Result<()> {
     let mut update = db.prepare_cached(
         "INSERT INTO credits (account, proved, has_past) VALUES (?1, ?2, ?3)
          ON CONFLICT DO UPDATE SET proved = ?2, has_past = has_past OR (?3 AND ?2 != known)
          WHERE ?3 OR ?2 > max(proved, known)",
     )?;
-    let credits = (first..).zip(reads.iter().map(|read| read.counters.credited));
-    for (account, credited) in credits.filter(|it| it.1 > 0) {
+    for (account, credited) in credits.into_iter().filter(|it| it.1 > 0) {
         update.execute(params![account, credited.to_be_bytes(), opens])?;
     }
     Ok(())
@@ -181,11 +212,14 @@ pub fn set_place(db: &Connection, indexer: &str, after: u64) -> Result<()> {
     insert.execute(params![indexer, encode(&after)]).map(drop)
 }
 
-pub fn unscreened(db: &Connection, limit: usize) -> Result<Vec<Stored>> {
+/// The first `limit` deposits that are not screened, up to the id `last`.
+pub fn unscreened(db: &Connection, last: u64, limit: usize) -> Result<Vec<Stored>> {
     let mut select = db.prepare_cached(
-        "SELECT id, account, transfer FROM deposits WHERE id > (SELECT screened FROM progress) ORDER BY id LIMIT ?",
+        "SELECT id, account, transfer FROM deposits WHERE id > (SELECT screened FROM progress) AND id <= ?
+         ORDER BY id LIMIT ?",
     )?;
-    select.query_map([limit], stored)?.collect()
+    let values = params![last.min(i64::MAX as u64), limit];
+    select.query_map(values, stored)?.collect()
 }
 
 /// Ends the screening of the deposits up to the id `last`. Those with no verdict pay their own senders, and go nowhere.

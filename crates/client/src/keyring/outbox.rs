@@ -32,6 +32,9 @@ pub const SCHEMA: &str = "
     CREATE INDEX alike ON sent (account, contents) WHERE contents NOTNULL;
     CREATE TABLE places (account INTEGER, indexer TEXT, cursor TEXT NOT NULL, PRIMARY KEY (account, indexer));";
 
+/// The account under which `places` has where the whole network's transfers were left.
+pub const EVERY_ACCOUNT: u32 = u32::MAX;
+
 const EARLIER: &str = "SELECT signed, key, reference ISNULL, bundle ISNULL, time FROM sent";
 
 /// A row, and whether it is pending.

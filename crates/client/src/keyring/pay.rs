@@ -1,6 +1,6 @@
 //! Paying: look in the outbox, read the account, do what the rules say, and again until the payment is decided.
 
-use super::{Keyring, Screened, lock, outbox};
+use super::{Keyring, Screened, outbox};
 use crate::{Client, Error, Fate, Hint, Payment, Rows, Wallet, format_money, wallet::bundle};
 use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{Address, MAX_BATCH, SecretKey, SignedTransfer, Slot, Transfer, api::Code};
@@ -208,6 +208,10 @@ impl Payer<'_> {
                 Turn::Paid(transfer) => return self.found(&books, transfer).await.map(Some),
                 Turn::Reused => return Err(Error::KeyReused(self.id())),
                 Turn::Recall(slots) => {
+                    // After a crash only pending rows lack their receipts, and those are new.
+                    if books.pending.is_empty() {
+                        self.keyring.recall_all(&self.client).await?;
+                    }
                     let lane = self.key.address().lane(0).slot(slots.start).lane();
                     let recalling = self.keyring.recall(&mut self.client, account, lane, slots);
                     if let Some(lacking) = recalling.await? {
@@ -245,7 +249,7 @@ impl Payer<'_> {
                 }
                 Turn::Sign(transfer) => {
                     let is_whole = books.gap(&top).is_empty();
-                    if let Some(signed) = self.sign(transfer, rules.spare(&top), is_whole).await?
+                    if let Some(signed) = self.sign(transfer, &top, is_whole).await?
                         && self.send(signed).await?
                     {
                         return Ok(Some(transfer));
@@ -328,7 +332,7 @@ impl Payer<'_> {
     async fn sign(
         &self,
         transfer: Transfer,
-        spare: u128,
+        top: &Row,
         is_whole: bool,
     ) -> Result<Option<SignedTransfer>, Error> {
         let (network, shared) = (self.client.network(), &self.keyring.shared);
@@ -342,10 +346,6 @@ impl Payer<'_> {
             let reserve = format_money(reserve, network);
             return Err(Error::RecipientUnopened { recipient, reserve });
         }
-        let held = lock(&shared.held).get(&account).copied().unwrap_or(0);
-        if spare.saturating_sub(held) < transfer.amount.into() {
-            return Err(self.unfunded(spare.saturating_sub(held)));
-        }
         let id = self.id();
         let payout = Screened::Payout {
             account,
@@ -356,6 +356,13 @@ impl Payer<'_> {
         let allowed = timeout(self.client.time_left(), self.keyring.allows(vec![payout]));
         if allowed.await.map_err(late)?? != [true] {
             return Err(Error::Refused(id));
+        }
+        let spare = self.client.rules(transfer.sender).spare(top);
+        let slack = spare.saturating_sub(transfer.amount.into());
+        let held = (self.keyring).withheld(&self.client, account, top.credited, slack);
+        let held = held.await?;
+        if held > slack {
+            return Err(self.unfunded(spare.saturating_sub(held)));
         }
 
         let signed = transfer.sign(network, &self.key);

@@ -4,13 +4,48 @@
 use super::{Keyring, outbox};
 use crate::{Client, Error, Hint, History, wallet::bundle};
 use lantern_protocol::{
-    BASE_DEPTH, Lane, Receipt,
+    BASE_DEPTH, Lane, Receipt, Transfer,
     history::{Direction, MAX_LIMIT, Order, Search},
 };
 use std::ops::{Range, RangeInclusive};
 use tokio::time::{Instant, timeout};
 
 impl Keyring {
+    /// While accounts queue to fetch their receipts, as after a restore, this reads on in the whole network's transfers, for
+    /// those of every account. Nothing depends on it: it takes one page, and only if no other call is at that.
+    pub(super) async fn recall_all(&self, client: &Client) -> Result<(), Error> {
+        let (shared, history) = (&self.shared, self.client.history());
+        let (Some(history), 0) = (history, shared.alone.available_permits()) else {
+            return Ok(());
+        };
+        let Ok(mut turn) = shared.sifting.try_lock() else {
+            return Ok(());
+        };
+        let indexers = Vec::from_iter(history.distinct());
+        let (indexer, table) = (&indexers[*turn % indexers.len()], self.table().await?);
+        let [url, place] = [(); 2].map(|()| indexer.url().to_owned());
+        let stored = move |db: &_| outbox::place(db, outbox::EVERY_ACCOUNT, &place);
+        let stored = shared.outbox.run(stored).await?;
+        let before = stored.and_then(|it| it.parse().ok()).unwrap_or(0);
+
+        let sender = move |it: &Transfer| table.read().account_of(&it.sender);
+        let is_ours = sender.clone();
+        let page = indexer.sift(before, move |it| is_ours(it).is_some());
+        let page = timeout(client.time_left() / 3, page).await;
+        let Some((bundles, after)) = page.ok().and_then(Result::ok).filter(|it| it.1 > before)
+        else {
+            *turn += 1;
+            return Ok(());
+        };
+        let store = move |db: &_| {
+            for bundle in &bundles {
+                outbox::prove(db, bundle, |at| sender(&bundle.inclusions[at].transfer))?;
+            }
+            outbox::set_place(db, outbox::EVERY_ACCOUNT, &url, &after.to_string())
+        };
+        shared.outbox.run(store).await
+    }
+
     /// Fetches the receipts of `slots`, which have settled in `lane`. Returns those from the first that nobody shows, if
     /// there is one. Progress renews the time of `client`.
     pub(super) async fn recall(
