@@ -75,7 +75,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             tracing::info!("{summary}");
         } else {
             ensure!(
-                uncounted(&mut began, || agrees(&summary))?,
+                uncounted(&wallet, &mut began, || agrees(&summary))?,
                 "nothing was signed"
             );
         }

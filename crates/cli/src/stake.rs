@@ -54,7 +54,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             "{terms} Nothing was paid. To pay it, add --yes"
         );
         ensure!(
-            args.yes || uncounted(&mut began, || agrees(&terms))?,
+            args.yes || uncounted(&wallet, &mut began, || agrees(&terms))?,
             "nothing was paid"
         );
         crate::pay::warn_of_others(&wallet, &[]).await?;

@@ -186,9 +186,12 @@ impl Wallet {
         let wallet = wallet.since(Instant::now(), payments.len());
         let done = AtomicUsize::new(0);
         let work = wallet.pay_all(&payments, |it| done.store(it, Relaxed));
-        let sent = wait_showing(py, work, || match payments.len() > MAX_RUN {
-            true => show(py, ("paying", done.load(Relaxed), payments.len())),
-            false => Ok(()),
+        let sent = wait_showing(py, work, || match wallet.fetching() {
+            Some((done, all)) => show(py, ("fetching history", done as usize, all as usize)),
+            None if payments.len() > MAX_RUN => {
+                show(py, ("paying", done.load(Relaxed), payments.len()))
+            }
+            None => Ok(()),
         })?;
         let sent = self.paying(py, &payments, async { sent })?;
 
@@ -285,7 +288,11 @@ impl Wallet {
         payments: &[Payment],
         work: impl Future<Output = Result<T, Error>> + Send,
     ) -> PyResult<T> {
-        wait(py, work)?.or_else(|error| {
+        let show = || match self.0.fetching() {
+            Some((done, all)) => show(py, ("fetching history", done as usize, all as usize)),
+            None => Ok(()),
+        };
+        wait_showing(py, work, show)?.or_else(|error| {
             let ids = Vec::from_iter(payments.iter().filter_map(|it| it.key.clone()));
             let is_in_outbox = self.holds_any(py, &ids)?.unwrap_or(true);
             Err(failed_after(error, is_in_outbox))

@@ -36,7 +36,7 @@ impl Client {
         let (mut asked, mut vigil) = (Vec::new(), self.vigil());
         let mut running = FuturesUnordered::new();
         let mut hint = self.gateways[first].miss("it did not answer in time").hint;
-        let last_call = match self.began {
+        let last_call = match self.shared_start() {
             Some(began) => began + self.timeout / 3,
             None => Instant::now() + self.last_call(),
         };

@@ -174,7 +174,11 @@ impl Wallet {
             if let Some(used) = keys.into_iter().find(|used| folded(used) == wanted) {
                 return Err(Error::MayBeRetyped(Some(used)));
             }
-            let (Some(_), references) = paid_elsewhere(&books, &[payment])? else {
+            let payments = [payment];
+            if (books.elsewhere_like(0..i64::MAX as u64, false, sender, &payments)?).is_empty() {
+                return Ok(());
+            }
+            let (Some(_), references) = paid_elsewhere(&books, &payments)? else {
                 return Ok(());
             };
             match search(&key, |key| references.contains(&stamp(sender, key))) {
@@ -226,7 +230,7 @@ pub(super) fn check_renamed(
         (!names_nothing(it.reference) && stamped.contains(&(it.recipient, it.amount)))
             || (has_another_id && others.contains(&contents(it)))
     };
-    (books.signed_elsewhere(slots)?.iter())
+    (books.elsewhere_like(slots, true, sender, payments)?.iter())
         .rfind(|it| !it.is_dead && may_stand_in(it) && !is_ours(it))
         .map_or(Ok(()), |it| Err(Error::MayBeRenamed(it.transfer.sequence)))
 }

@@ -4,9 +4,9 @@ use crate::{
     fake::Manner::*,
     wallet::{Scene, payment},
 };
-use axum::{Json, Router, routing::get};
+use axum::{Json, Router, extract::Query, routing::get};
 use lantern_client::Wallet;
-use lantern_protocol::Transfer;
+use lantern_protocol::{Transfer, history::Search};
 use std::{
     sync::{
         Arc,
@@ -14,6 +14,7 @@ use std::{
     },
     time::Duration,
 };
+use tokio::time::Instant;
 
 async fn serve(pages: axum::routing::MethodRouter) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -64,4 +65,25 @@ async fn a_history_that_is_newer_than_the_read_does_not_fail_a_call() {
     let wallet = open(&scene, &[ahead.await]).await;
     let paid = wallet.pay(payment(100, "rent")).await.unwrap();
     assert_eq!(paid.transfer().sequence, 2);
+}
+
+/// Bug Z3206. Most of the call's time is spent when it begins.
+#[tokio::test]
+async fn a_long_history_gives_the_call_its_time_again() {
+    let scene = Scene::new();
+    let (all, fake) = (settle(&scene, 60), scene.fake.clone());
+    let pages = serve(get(move |search: Query<Search>| async move {
+        let at: usize = search.cursor.as_ref().map_or(0, |it| it.parse().unwrap());
+        let end = all.len().min(at + 20);
+        Json(fake.page(&all[at..end], end, end < all.len()))
+    }));
+    let client = scene.fake.client(&[Honest]).await;
+    let client = client.with_timeout(Duration::from_secs(3_600));
+    let client = client.with_indexers(&[pages.await]).unwrap();
+    let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+    let began = Instant::now() - Duration::from_secs(3_000);
+    let wallet = wallet.since(began, 1);
+    let paid = wallet.pay(payment(100, "rent")).await.unwrap();
+    assert_eq!(paid.transfer().sequence, 60);
+    assert!(wallet.client().time_left() > Duration::from_secs(3_000));
 }

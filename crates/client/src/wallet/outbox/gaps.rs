@@ -51,6 +51,13 @@ impl Transaction<'_> {
     }
 }
 
+/// How much this thread has read from files.
+#[cfg(all(test, target_os = "linux"))]
+pub fn bytes_read() -> u64 {
+    let io = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    io.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
 /// Bug Z3106.
 #[cfg(target_os = "linux")]
 #[test]
@@ -66,11 +73,6 @@ fn a_review_reads_little_of_a_long_history_and_still_finds_each_gap() {
     };
     assert_eq!(open().transact(gaps).unwrap(), [1, 2, 1, 0]);
 
-    let bytes_read = || {
-        let io = std::fs::read_to_string("/proc/thread-self/io").unwrap();
-        let bytes = io.split_whitespace().nth(1).unwrap();
-        bytes.parse::<u64>().unwrap()
-    };
     let before = bytes_read();
     let review = |books: Transaction<'_>| {
         let (all, unproved) = (0..50_002, books.last_unproved(0..50_002)?);

@@ -1,11 +1,14 @@
 //! Finding the transfers that a payment could be, and what the outbox knows of their keys.
 
 use super::{Transaction, column};
-use crate::{Fate, Sent};
-use lantern_protocol::{Address, Receipt, SignedTransfer, Transfer, encode};
-use lantern_wallet_rules::{Contents, Earlier, order_of};
+use crate::{Fate, Payment, Sent, wallet::SHORT};
+use lantern_protocol::{Address, MAX_RUN, Receipt, SignedTransfer, Transfer, encode};
+use lantern_wallet_rules::{Contents, Earlier, order_of, stamp};
 use rusqlite::{OptionalExtension as _, Result, Row, params};
-use std::{collections::HashMap, ops::Range};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::Range,
+};
 
 /// What version 8 added: the key that a row had until it was seen to move no money, and the link of a payment at a till.
 /// Version 7 could give a void row its key back.
@@ -47,9 +50,9 @@ impl Transaction<'_> {
 
     /// A transfer with these contents that has moved money, or else one that may.
     pub(super) fn by_contents(&self, contents: Contents) -> Result<Option<Sent>> {
-        let clause = "WHERE substr(signed, 41, 56) = ? AND fate NOT IN ('beaten', 'void')
-                      ORDER BY fate != 'confirmed', sequence LIMIT 1";
-        let row = self.select(clause, encode(&contents))?.pop();
+        let rows = self.rows_paying(&encode(&contents))?.into_iter();
+        let row = (rows.filter(|sent| !matches!(sent.fate, Fate::Beaten | Fate::Void)))
+            .min_by_key(|sent| sent.fate != Fate::Confirmed);
         if row
             .as_ref()
             .is_some_and(|sent| sent.fate == Fate::Confirmed)
@@ -69,13 +72,44 @@ impl Transaction<'_> {
         self.select_foreign(sequences, false)
     }
 
-    /// As [`Self::unnamed`], with those that have got their ids back.
-    pub fn signed_elsewhere(&self, sequences: Range<u64>) -> Result<Vec<Earlier>> {
-        self.select_foreign(sequences, true)
+    /// As [`Self::unnamed`], or `with_named` ones too. It may leave out any that has neither the stamp of one of `payments`,
+    /// nor its recipient and amount.
+    pub fn elsewhere_like(
+        &self,
+        sequences: Range<u64>,
+        with_named: bool,
+        sender: Address,
+        payments: &[Payment],
+    ) -> Result<Vec<Earlier>> {
+        if payments.len() > SHORT || !self.has_many_foreign(&sequences)? {
+            return self.select_foreign(sequences, with_named);
+        }
+        let beaten = self.beaten_from(sequences.start)?.into_iter();
+        let mut slots = BTreeSet::from_iter(beaten.map(|it| it.signed.transfer.sequence));
+        for it in payments {
+            slots.extend(self.slots_paying(&encode(&(it.recipient, it.amount)))?);
+            if let Some(key) = &it.key {
+                slots.extend(self.slots_with(stamp(sender, key))?);
+            }
+        }
+        let mut all = Vec::new();
+        for &slot in slots.iter().filter(|slot| sequences.contains(slot)) {
+            all.extend(self.select_foreign(slot..slot + 1, with_named)?);
+        }
+        Ok(all)
+    }
+
+    /// Whether over a run of these slots were signed elsewhere.
+    fn has_many_foreign(&self, slots: &Range<u64>) -> Result<bool> {
+        let mut select = self.0.prepare_cached(
+            "SELECT 1 FROM sent WHERE sequence >= ? AND sequence < ? AND (fate = 'beaten' OR signed_elsewhere)
+             LIMIT 1 OFFSET ?",
+        )?;
+        select.exists([slots.start, slots.end, MAX_RUN as u64])
     }
 
     fn select_foreign(&self, sequences: Range<u64>, with_named: bool) -> Result<Vec<Earlier>> {
-        let mut select = self.0.prepare(
+        let mut select = self.0.prepare_cached(
             "SELECT bundle, position, signed, fate = 'beaten', fate = 'void',
                  iif(fate = 'beaten', winner_key, key) AS name FROM sent
              WHERE sequence >= ? AND sequence < ? AND (fate = 'beaten' OR signed_elsewhere)
@@ -177,8 +211,8 @@ impl Transaction<'_> {
 
     /// The keys under which `recipient` has been paid `amount`, or may be.
     pub fn keys_paying(&self, recipient: Address, amount: u64) -> Result<Vec<String>> {
-        let clause = "WHERE substr(signed, 41, 40) = ? AND fate != 'beaten'";
-        let rows = self.select(clause, encode(&(recipient, amount)))?;
+        let mut rows = self.rows_paying(&encode(&(recipient, amount)))?;
+        rows.retain(|sent| sent.fate != Fate::Beaten);
         Ok(rows.into_iter().filter_map(|sent| sent.key).collect())
     }
 
