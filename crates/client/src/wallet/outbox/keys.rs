@@ -2,7 +2,7 @@
 
 use super::{Transaction, column};
 use crate::{Fate, Payment, Sent, wallet::SHORT};
-use lantern_protocol::{Address, MAX_RUN, Receipt, SignedTransfer, Transfer, encode};
+use lantern_protocol::{Address, Receipt, SignedTransfer, Transfer, encode, history::MAX_LIMIT};
 use lantern_wallet_rules::{Contents, Earlier, order_of, stamp};
 use rusqlite::{OptionalExtension as _, Result, Row, params};
 use std::{
@@ -99,13 +99,13 @@ impl Transaction<'_> {
         Ok(all)
     }
 
-    /// Whether over a run of these slots were signed elsewhere.
+    /// Whether over a page of these slots were signed elsewhere.
     fn has_many_foreign(&self, slots: &Range<u64>) -> Result<bool> {
         let mut select = self.0.prepare_cached(
             "SELECT 1 FROM sent WHERE sequence >= ? AND sequence < ? AND (fate = 'beaten' OR signed_elsewhere)
              LIMIT 1 OFFSET ?",
         )?;
-        select.exists([slots.start, slots.end, MAX_RUN as u64])
+        select.exists([slots.start, slots.end, MAX_LIMIT.into()])
     }
 
     fn select_foreign(&self, sequences: Range<u64>, with_named: bool) -> Result<Vec<Earlier>> {
@@ -135,12 +135,18 @@ impl Transaction<'_> {
 
     /// The rows that were beaten, from the slot `first` on.
     pub fn beaten_from(&self, first: u64) -> Result<Vec<Sent>> {
-        self.select("WHERE fate = 'beaten' AND sequence >= ?", first)
+        self.select(
+            "INDEXED BY beaten WHERE fate = 'beaten' AND sequence >= ?",
+            first,
+        )
     }
 
     /// The rows that this folder signed, and that were beaten.
     pub fn own_beaten(&self) -> Result<Vec<Sent>> {
-        self.select("WHERE fate = 'beaten' AND signed_elsewhere = ?", false)
+        self.select(
+            "INDEXED BY beaten WHERE fate = 'beaten' AND signed_elsewhere = ?",
+            false,
+        )
     }
 
     /// Gives `key` to a transfer that has no id. One of ours that was beaten gives the key up.
