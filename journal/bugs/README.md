@@ -893,7 +893,10 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3004](Z3004-a-treasury-waits-out-its-timeout.md) | 3 | Beside a dark validator, a restarted treasury refuses payouts for over 30 s | Fixed |
 | [Z3404](Z3404-two-devices-take-one-receipt.md) | 2 | Two devices are both told "Paid", for one transfer | Fixed |
 | [Z3203](Z3203-each-post-repeats-its-preflight.md) | 3 | Each of a browser's posts repeats its CORS preflight | Fixed |
-| [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Open |
+| [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Fixed |
+| [Z4820](Z4820-a-held-deposit-is-spent.md) | 2 | A keyring spends a deposit that screening would hold | Fixed |
+| [Z4821](Z4821-a-busy-thief-beats-every-move.md) | 3 | A thief who pays in a loop beats every move | Open in TypeScript |
+| [Z4822 to Z4824](../runs/an-exchange-from-the-guides.md#what-it-found) | 3 | A slow restore of a keyring, refused lists of accounts, and the Go verifier's id | Fixed |
 | [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207 and Z3307 | Open |
 | [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Fixed |
 | [Z4021](Z4021-a-paid-row-is-paid-again.md) | 2 | A payout reads a row whose status is "Paid 2027-01-03", or that has `is_cents` 1 | Fixed |

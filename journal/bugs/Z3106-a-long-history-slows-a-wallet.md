@@ -23,6 +23,7 @@
 | Paying an id in a restored folder | 0.63 to 0.75 | 0.18 to 0.24 |
 | The first payment after a restore, once, by the clock | Gave up after 15 s | Paid after 21 s |
 
-**What is left.** A restored folder is still four times dearer than the first, which was not profiled. A list of over 16 payments still reads every row from elsewhere, once for each review. So does a payment with the recipient and amount of very many earlier ones.
+**What is left.** In those runs, SQLite still looked for beaten rows among all from elsewhere. The test found that, and the queries now name their index. That gain was not timed.
+A list of over 16 payments still reads every row from elsewhere, once for each review. So does a payment with the recipient and amount of very many earlier ones.
 
 **Tests.** `a_review_reads_little_of_a_long_history_and_still_finds_each_gap`, `a_search_reads_little_of_a_long_history_and_finds_old_late_and_new_rows` and `a_long_history_gives_the_call_its_time_again`.
