@@ -11,4 +11,4 @@ A review of `8cf3c353` found four places where coming changes would collide. Eac
 | `Network` was both the identity and the committee | Keys and the epoch come from a `Committee`. The number of seats stays with the genesis. | Verification still takes a `Network`, which holds one committee. Replacing keys must pass the committee itself. |
 | The log stored the wire's batch | `record/frozen.rs` has the log's own layout of a batch and an entry. | Headers, transfers, certificates and receipts are stored as they are signed, which never changes. |
 
-Later moves, up to `fdaa600a`, opened circles of imports. Five remain: in `protocol`, `safety`, `node` and `gateway-rules`, and between the gateway's `intake` and `message`. So do 278 tuning constants.
+Later moves, up to `fdaa600a`, opened circles of imports. Five remained: in `protocol`, `safety`, `node` and `gateway-rules`, and between the gateway's `intake` and `message`. [Those have ended since](fewer-constants.md).

@@ -5,12 +5,10 @@
 //! would otherwise both be told to sign.
 
 use super::{
-    Response, Ticket,
-    context::Context,
-    ids::RequestId,
-    lanes,
-    tuning::{peers::PROMPT, quorum_calls::ACCOUNT_INFO_REPLIES_NEEDED},
+    Response, Ticket, context::Context, ids::RequestId, lanes,
+    tuning::quorum_calls::ACCOUNT_INFO_REPLIES_NEEDED,
 };
+use lantern_core::PROMPT;
 use lantern_protocol::{
     Address, ValidatorId,
     api::{Code, Glance},

@@ -6,9 +6,9 @@
 
 mod fetches;
 
-use super::{context::Context, tuning::relay as tuning};
+use super::{context::Context, tuning::peers::POLL_INTERVAL};
 pub use fetches::Fetches;
-use lantern_core::OFFER_LASTS;
+use lantern_core::{LONGEST_WAIT, OFFER_LASTS};
 use lantern_protocol::{
     Signed, ValidatorId,
     wire::{RelayedMessage, Request},
@@ -18,10 +18,11 @@ use lantern_protocol::{
 pub fn offer(context: &mut Context, mut behind: Vec<ValidatorId>) {
     let now = context.now;
     behind.retain(|&validator| {
+        // One that answers slowly is more likely overloaded than cut off, and relaying would add to its load.
         let interval = if context.peers.is_prompt(validator) {
-            tuning::OFFER_INTERVAL
+            POLL_INTERVAL
         } else {
-            tuning::SLOW_OFFER_INTERVAL
+            LONGEST_WAIT
         };
         let last_offer = context.peers.offered_relay(validator);
         last_offer.is_none_or(|last| now >= last + interval)
@@ -59,7 +60,7 @@ pub fn carry(
     let has_offer = |validator| {
         let last_offer = context.peers.offered_relay(validator);
         // Until the next offer, and then for as long as the validator holds that good.
-        last_offer.is_some_and(|last| now < last + tuning::SLOW_OFFER_INTERVAL + OFFER_LASTS)
+        last_offer.is_some_and(|last| now < last + LONGEST_WAIT + OFFER_LASTS)
     };
     if !has_offer(from) && !has_offer(to) {
         return;

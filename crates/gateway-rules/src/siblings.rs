@@ -26,7 +26,10 @@ use super::{
     holdings::{Holder, Holding, Holdings},
     peers::Peers,
     sibling_message::{Passed, SiblingMessage, SiblingStatus},
-    tuning::{MAX_LET_GO, flow::CALM_INTERVAL, peers::URGENT_POLL_INTERVAL, siblings as tuning},
+    tuning::{
+        MAX_LET_GO, flow::CALM_INTERVAL, overload::SAMPLE, peers::URGENT_POLL_INTERVAL,
+        siblings as tuning,
+    },
 };
 use lantern_core::PROMPT;
 use lantern_protocol::{MAX_BATCH, SignedTransfer, Slot, ValidatorId};
@@ -108,7 +111,7 @@ impl Sibling {
 
 /// Whether a backlog that was last `seen` then still counts.
 fn lingers(seen: Option<Instant>, now: Instant) -> bool {
-    seen.is_some_and(|at| now < at + tuning::BACKLOG_LINGERS)
+    seen.is_some_and(|at| now < at + SAMPLE)
 }
 
 /// The gateways that can be homes, each with its salt. `None` is this one.

@@ -267,7 +267,6 @@ pub mod recent {
 /// What is known of each validator.
 pub mod peers {
     use super::Duration;
-    pub use lantern_core::PROMPT;
 
     /// How often each validator is asked for its status in calm, when only the status page needs it. One that is behind is offered a relay as often.
     pub const POLL_INTERVAL: Duration = Duration(1_000);
@@ -327,9 +326,6 @@ pub mod siblings {
     /// For this long after a withdrawal, what a sibling says of its slot may have crossed it.
     pub const LONGEST_CROSSING: Duration = Duration(2 * LONGEST_SILENCE.0);
 
-    /// A backlog counts for this long after it was last seen, so that routes do not flap as a queue empties.
-    pub const BACKLOG_LINGERS: Duration = Duration(1_000);
-
     /// Links close and reopen at different times, so in any outage some gateway is the last to lose its quorum, and some
     /// is the first to regain it. Neither must be handed everyone's backlog. So we are cut off only once a sibling has
     /// had a quorum for this long while we have had none.
@@ -338,14 +334,6 @@ pub mod siblings {
 
 /// Relaying messages between validators.
 pub mod relay {
-    use super::Duration;
-
-    /// How often a validator that is behind is offered a relay.
-    pub const OFFER_INTERVAL: Duration = Duration(1_000);
-
-    /// The same for one that answers slowly. It is more likely overloaded than cut off, and relaying would add to its load.
-    pub const SLOW_OFFER_INTERVAL: Duration = Duration(10_000);
-
     /// The entries and blobs that all validators together may fetch through one gateway: a twelfth of what it sends at the full load.
     pub const FETCHED_BYTES_PER_MILLI: u64 = 8 << 10;
 }

@@ -436,9 +436,6 @@ pub mod rejoin {
     /// How many earlier questions about the time may still be answered.
     pub const CLOCK_POLLS_KEPT: usize = 8;
 
-    /// How long to wait for a report before asking again.
-    pub const REPORT_TIMEOUT: Duration = lantern_core::FIRST_RETRY;
-
     /// The least time between two reports to one peer, since each takes a pass over every lock.
     pub const REPORT_INTERVAL: Duration = Duration(100);
 }

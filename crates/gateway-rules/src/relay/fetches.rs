@@ -6,11 +6,8 @@
 //!
 //! Whoever was served longest ago goes next. So each liar can go ahead of an honest validator only once.
 
-use crate::{
-    context::Context,
-    tuning::{peers::PROMPT, relay::FETCHED_BYTES_PER_MILLI},
-};
-use lantern_core::RateLimit;
+use crate::{context::Context, tuning::relay::FETCHED_BYTES_PER_MILLI};
+use lantern_core::{PROMPT, RateLimit};
 use lantern_protocol::{
     Digest, Signed, ValidatorId, encode,
     wire::{MAX_FRAME, RelayedMessage, ReplyFrame, Request},

@@ -1,6 +1,6 @@
 //! What other threads send to the engine's, and where its results go.
 
-use super::{canvass::Canvass, intake::Findings, paid::Paid, watch::Snapshot};
+use super::{canvass::Canvass, paid::Paid, submission::Findings, watch::Snapshot};
 use lantern_compact::Piece;
 use lantern_gateway_rules::{
     Call, Client, Cursor, Failure, Response, SiblingId, SiblingMessage, Ticket,

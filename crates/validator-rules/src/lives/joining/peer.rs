@@ -5,11 +5,9 @@ use crate::{
     interface::Audience,
     net::Net,
     replica::Replica,
-    tuning::{
-        ANSWER_TIMEOUT,
-        rejoin::{REPORT_INTERVAL, REPORT_TIMEOUT},
-    },
+    tuning::{ANSWER_TIMEOUT, rejoin::REPORT_INTERVAL},
 };
+use lantern_core::FIRST_RETRY;
 use lantern_protocol::{
     Life, Position, Signed, ValidatorId,
     wire::{LifeReport, LifeStage, Request, Survey},
@@ -75,8 +73,8 @@ impl Peer {
         let now = replica.now().steady;
         self.lodging.take_if(|(sent, _)| sent != lodging);
         if now >= self.survey_at {
-            let since_break = self.break_at.map_or(REPORT_TIMEOUT, |at| now - at);
-            self.survey_at = now + since_break.clamp(REPORT_INTERVAL / 10, REPORT_TIMEOUT);
+            let since_break = self.break_at.map_or(FIRST_RETRY, |at| now - at);
+            self.survey_at = now + since_break.clamp(REPORT_INTERVAL / 10, FIRST_RETRY);
             let (_, id) = self
                 .lodging
                 .get_or_insert_with(|| (lodging.clone(), net.new_id()));
@@ -150,7 +148,7 @@ impl Peer {
             (Gathering::Asking(question, id), _)
                 if now >= self.report_at && !net.is_unread(peer, *id) =>
             {
-                self.report_at = now + REPORT_TIMEOUT;
+                self.report_at = now + FIRST_RETRY;
                 net.ask(replica, Audience::One(peer), *id, question.request());
             }
             _ => {}
