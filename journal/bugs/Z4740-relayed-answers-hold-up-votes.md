@@ -1,6 +1,6 @@
 # Z4740: Liars have honest validators fill the links that carry their votes
 
-> 2027-01-10, `41f348d6`. Rank 2. **Fixed.**
+> 2027-01-10, `8ce3fe60`. Rank 2. **Fixed.**
 
 **How it showed.** As [Z4400](Z4400-an-attack-fills-gateways.md): under attack at full size, p99 was 18 s.
 

@@ -1,6 +1,6 @@
 # Relaying apart from votes
 
-> 2027-01-10, `41f348d6`. **Holds.**
+> 2027-01-10, `8ce3fe60`. **Holds.**
 
 ## The problem
 
@@ -38,19 +38,20 @@ The run marked * had 1.4% of its packets late in the emulator.
 | | p99 before, ms | After | MB/s into the gateway, before | After |
 |---|---|---|---|---|
 | `--faulty 5:worst` | 471, 520 | 303, 332* | 14.5, 7.1 | 3.3, 3.6 |
+| The same, with no flood of signatures | 397, 451 | 324, 340 | 20.9, 22.3 | 9.2, 8.9 |
 | `--faulty 5:dark` | 324 | 303 | 1.7 | 1.7 |
 | Nobody faulty | 209 | 188 | 1.8 | 1.9 |
 
-The last two rows are one run each, and show only that nothing was lost.
+The last two rows are one run each, and show only that nothing was lost. The second row's liars had `SIGNATURES_PER_MS` at zero, in a debug build. In one of its runs after the change, the slowest payment took 2.1 s, against 1.0 before. We did not trace it.
 
-**The third change works only on a liar that gives itself away.** `--abuse relayed-requests` does not, so it measures the first two. Among 31 on loopback, with ten of those, p99 fell from 108 and 104 ms to 45 and 51.
+**The third change works only on a liar that gives itself away.** The second row's do not, so it measures the first two changes, which were not timed apart. So does `--abuse relayed-requests`. Among 31 on loopback, with ten of those, p99 fell from 108 and 104 ms to 45 and 51.
 The link threads fell from 131 and 133% of a core to 66 and 65, and the new threads took 51 and 46. That attacker writes on both connections, so it sent twice as much.
 
 Among 31 with the worst liars, the gateway took in 21 and 24 MB/s before, and 5.4 with all three changes. The emulator was overloaded in every such run, by the liars' floods of their peers, so those times are void.
 
 ## What lost, and our wrong guesses
 
-- **Turns by the bytes that each asker had drawn.** An asker that had been idle came back level with the liars, lost the tie, and lapsed before its turn. A test found it. The commit is "Serve relayed fetches in plain turns".
+- **Turns by the bytes that each asker had drawn.** An asker that had been idle came back level with the liars, lost the tie, and lapsed before its turn. A test found it. It is in `6c7c9fef`, and `9a3a613c` removed it. All the figures here were taken before that.
 - **To refuse a relayed fetch from a peer that also asks directly** was not built. A link can carry short answers and lose long ones, and relays exist for that too.
 - **To match answers with questions by id** was not built. A liar would use the right id.
 - We blamed full uplinks, then votes that are checked one by one, then the window. With 33 dark the link threads check the same honest votes in 40% of a core, so the other 70% were the flood's. None of the three was changed.
@@ -60,7 +61,7 @@ Among 31 with the worst liars, the gateway took in 21 and 24 MB/s before, and 5.
 - A gateway may hold two connections to a validator. A validator that is cut off fetches at most 8 MB/s through each gateway.
 - `f` liars that keep asking give it one turn in `f + 1`, which among 100 is one fetch in 8 s at each gateway.
 - Liars can still send a gateway any amount of other answers that it did not ask for. Checks of those are bounded, at a fiftieth of a core for each kind and link and a thread of overtime, but their bytes are not.
-- The lab's worst liar silences itself for much of a run, since its flood of signatures makes the gateway rest its link. One without that flood would vote, and mislead, for more of the time.
+- The lab's worst liar silences itself for much of a run, since its flood of signatures makes the gateway rest its link. One without that flood is harder on the mended gateway, and has not been run at full size.
 
 ## The transfers that kept settling
 
