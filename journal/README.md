@@ -314,6 +314,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../ch
 | [Upgrading from 0.2.0](runs/upgrading-from-0.2.0.md) | An operator's rehearsals, old programs and old formats against 0.3.0, and the packages. |
 | [Attacking new keys](runs/attacking-new-keys.md) | A tester's five finds in changes of keys and in pauses, and what held on real processes with anchors. |
 | [Attacking the rules that came with the keyring](runs/attacking-the-new-rules.md) | A tester's three finds in paying with no read and in pauses, and verdicts on seven proofs. |
+| [Flaky tests](runs/flaky-tests.md) | How they were found by delaying threads, with each cause and its rates before and after. |
 | [Attacking lineups](runs/attacking-lineups.md) | A third reader's nine finds in version 2, and what held on real processes with anchors. |
 
 ## Proposals

@@ -44,7 +44,7 @@ use std::{
     sync::Arc,
     time::UNIX_EPOCH,
 };
-use tokio::task::spawn_blocking;
+use tokio::{sync::Mutex, task::spawn_blocking};
 
 const ID: &str = "id";
 const RUN: &str = "last-run";
@@ -96,6 +96,8 @@ pub struct SendLog {
     pub was_witnessed: bool,
     witnesses: Witnesses,
     witness: Option<Arc<Witness>>,
+    /// Held by the thread that writes. That goes on if its caller is dropped, and must not undo the next write.
+    writing: Arc<Mutex<()>>,
     /// Whether a restore could leave no trace of its instance.
     pub is_stranger: bool,
     /// Whether another instance may still take it for absent.
@@ -166,6 +168,7 @@ impl SendLog {
             was_witnessed,
             witnesses,
             witness: None,
+            writing: Arc::default(),
             is_stranger: folder.join(STRANGER).exists(),
             has_returned,
             switch: None,
@@ -584,7 +587,9 @@ impl SendLog {
     ) -> Result<(), Error> {
         let witness = self.witness.clone();
         let tail = self.witnesses.tail(&self.instance);
+        let writing = self.writing.clone().lock_owned().await;
         self.on_disk(move |folder| {
+            let _writing = writing;
             witness.iter().try_for_each(|it| it.expect(mark))?;
             work(folder)?;
             tail.add(&echo).ok();
@@ -633,4 +638,29 @@ fn read_run(bytes: &[u8]) -> Option<Vec<SignedTransfer>> {
 fn lines<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
     let lines = bytes.split(|&byte| byte == b'\n');
     lines.filter_map(|line| serde_json::from_slice(line).ok())
+}
+
+/// Bug Z4722.
+#[tokio::test]
+async fn a_write_whose_caller_was_dropped_ends_before_the_next_begins() {
+    use std::time::Duration;
+    let folder = tempfile::tempdir().unwrap();
+    let account = lantern_protocol::Address::default();
+    let listen = ([127, 0, 0, 1], 0).into();
+    let mut config = crate::Config::new("Shop".into(), "".into(), account, listen);
+    config.witnesses = Some(folder.path().into());
+    let witnesses = Witnesses::of(folder.path(), &config);
+    let log = SendLog::open(folder.path().join("a"), witnesses).unwrap();
+
+    let (done, order) = std::sync::mpsc::channel();
+    let write = |mark, lasts| {
+        let done = done.clone();
+        log.witnessed(mark, Echo::Break, move |_| {
+            std::thread::sleep(Duration::from_millis(lasts));
+            done.send(mark).map_err(io::Error::other)
+        })
+    };
+    futures_util::FutureExt::now_or_never(write(1, 200));
+    write(2, 0).await.unwrap();
+    assert_eq!(Vec::from_iter(order.try_iter()), [1, 2]);
 }
