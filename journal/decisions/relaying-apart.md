@@ -70,4 +70,5 @@ After the load, hostile transfers went on settling for over 100 s, so no run cou
 It was the liars. They overhear the transfers that honest validators refuse, and hand those on. Peers read them slowly, and they read their own callers slowly, so the attack went on from their queues.
 Among 46, a liar was still reading the gateways' batches 80 s after the load, and the checker could not judge the run. Among 22, over 70,000 of 90,000 hostile transfers settled, although honest validators had voted for fewer than 4,000 when those were sent.
 
-To settle them is right, and a liar may send a signed transfer whenever it likes. So the lab now kills the worst liars 10 s after such a load. The same run among 46 then ended its attack 20 s after the load, and was judged.
+To settle them is right, and a liar may send a signed transfer whenever it likes. So the lab kills the worst liars after such a load. At 10 s, the same run among 46 ended its attack 20 s after the load, and was judged.
+A second reader found that weaker, since a payment is allowed 30 s. It is now 30.

@@ -78,10 +78,11 @@ pub enum Pressed {
 /// When the worst liars are killed, if `spec` has any, after hostile senders have gone to them for `span`.
 ///
 /// They pass on the transfers that honest validators had refused. Peers read them slowly, so what waits in their sockets would
-/// go on settling for minutes, and no ledger could be judged. `scripts/many-machines` waits as long.
+/// go on settling for minutes, and no ledger could be judged. They outlive the time that any payment is allowed, and
+/// `scripts/many-machines` waits as long.
 fn dismissal(spec: &Spec, span: Micros) -> Option<Micros> {
     let has_any = (0..spec.validators).any(|id| spec.is_worst(id));
-    has_any.then_some(span + 10 * SECOND)
+    has_any.then_some(span + 30 * SECOND)
 }
 
 impl Options {

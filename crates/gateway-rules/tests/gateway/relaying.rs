@@ -110,3 +110,35 @@ fn a_lone_laggard_waits_only_for_what_its_answers_take() {
         assert_eq!(carried(&world, &[LAGGARD]), expected);
     }
 }
+
+/// How many fetches the liars get through in three seconds, if the source sends this `reply` under each one's id.
+fn fetches_beside(reply: &Reply) -> usize {
+    let mut world = world();
+    let mut answered = 0;
+    for id in 0..300 {
+        ask(&mut world, LIARS[0], id, Request::Fetch(Vec::new()));
+        while answered < carried(&world, &LIARS) {
+            let frame = ReplyFrame {
+                id: answered as u64,
+                reply: reply.clone(),
+            };
+            write(&mut world, SOURCE, LIARS[0], &RelayPayload::Reply(frame));
+            answered += 1;
+        }
+        world.run(10);
+    }
+    answered
+}
+
+/// Bug Z4900.
+#[test]
+fn only_entries_or_a_blob_give_back_what_a_fetch_paid() {
+    assert_eq!(fetches_beside(&Reply::Entries(Vec::new())), 300);
+    assert!(fetches_beside(&Reply::Checkpoint(None)) <= 17);
+}
+
+/// Bug Z4901.
+#[test]
+fn an_answer_of_any_length_costs_one_turn() {
+    assert!(fetches_beside(&Reply::Blob(vec![0; 7 << 20])) >= 14);
+}
