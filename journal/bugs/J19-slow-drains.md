@@ -72,3 +72,5 @@ For lost packets, see `random_losses_cost_no_round_trip_and_a_third_more_bytes` 
 Since siblings [pass only copies](../decisions/overload.md#real-processes), one run each of `freeze` and `partition` drained at 123% and 99%, on a machine too slow for their other limits. The short backlog is as it was.
 
 [Four more causes](../decisions/gateways-beside-slow-machines.md#after-an-outage) have since been removed. `freeze` still loses part of its first second, and misses.
+
+A thawed validator now [asks its peers again sooner](../decisions/a-starved-gateway.md#drains). One run of `freeze` then drained at 81%, on shared cores.

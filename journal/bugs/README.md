@@ -166,6 +166,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z45](Z45-depth-is-bought-twice.md) |  | A paused wallet buys depth that another copy has bought | Fixed |
 | [Z46](Z46-nothing-signed-after-signing.md) |  | A payout that stops midway says that nothing was signed | Fixed |
 | [Z47](Z47-an-indexers-cursor-skips.md) |  | An indexer's cursor that skips leaves a wallet unsure for good | Fixed |
+| [Z4760](Z4760-wallets-stay-with-a-starved-gateway.md) | 2 | Payments waited many seconds at a starved gateway, beside others that had room | Fixed |
 | [Z48](Z48-a-stored-cursor-hides-a-payment.md) |  | A liar's cursor that was stored hides a payment | Fixed |
 | [Z49](Z49-finish-fails-while-pending.md) |  | `lantern finish` reports a failure while a payment is pending | Fixed |
 | [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Partly fixed |

@@ -6,6 +6,6 @@
 
 **The cause** is [Z4740](Z4740-relayed-answers-hold-up-votes.md), as far as one machine shows. Votes waited behind relayed answers. That lengthened the round trip, and so the window admitted less than the load. [The late transfers](../decisions/relaying-apart.md#the-transfers-that-kept-settling) came from the liars' queues.
 
-**A likely twin.** Wallets stay with a gateway that has lost a third of its processor, and waited 9 to 20 s there.
+**Its twin,** at a gateway that is short of processor time, is [Z4760](Z4760-wallets-stay-with-a-starved-gateway.md).
 
 **Test.** `scripts/many-machines` with `--set-up hostile`, by hand.
