@@ -153,3 +153,10 @@ Our guess of full uplinks was wrong: 0.2.0 sent more, and twice the gateways did
 We then blamed the product's new code, which was wrong too. With 0.2.0's lab, this build did as well as 0.2.0 on one machine. **The newer lab's liars reach an old hole:** they fetch through gateways' relays, on the links that carry votes.
 
 The next question: does closing that hole hold at full size, and do the ledgers now come to rest? Among 31 on one machine, the liars and their victims are a third as many. One short run answers it, while there is time to mend more.
+
+**The gateways were cured, and p99 was still 8 to 16 s** (seed 8104, 20 s). Their link threads ran for 55% and waited for 42%, and the way back took 13 ms. The ledgers came to rest, and every promise held.
+But every validator of this cluster was Zen 4, and five lost 18 to 44% to steal. Each of those five also hosted a liar, and they were the last voters. One had 9% of its machine idle, and batches took 492 ms more than the distance to reach it. This took 43 core-hours.
+
+## The code that ships
+
+The question: what are the figures of 0.3.0, in three runs each with 33 dark and with 33 attacking, and after a region is cut off? Only a machine for each honest validator can say. Every run has 40 million wallets.
