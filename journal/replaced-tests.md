@@ -2105,3 +2105,33 @@ A payout is now `cancelled` only once its [call-off](decisions/call-offs.md) is 
 | `compact_reads.rs` in `protocol`, its model, and two planted bugs | The cases of `f + 1` went with that rule, and two that agree are now refused | Stricter. A lane's compact proof lost its own case, but goes through the ordinary check |
 | `a_proposal_gives_a_busy_shop…` | It failed once proofs needed a quorum. Its case with a liar now checks balances, and no length | **Weaker,** and changed after it failed. One liar that answers at once keeps proofs long, and no expected failure shows that |
 | The lab's tap | It pays a link's order, and not a bare reference | No fault test. Since Z4621 both take a read |
+
+## A judge's reading of the changes since `de08809d`
+
+A model that wrote none of them compared the body of every Rust test before and after, and read the diff of the other tests, the harnesses and the planted bugs. The verdicts are model-labelled, and come from reading.
+No older scenario or seed changed, and every planted edit still applies. What is not named here only follows a new name or argument, or adds a case. The weaker ones are in [the gaps](../check/gaps.md).
+
+### Changed after they failed
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The lab's runs with the worst liars and `--abuse direct` | Hostile transfers went on settling, so no ledger could be judged. The liars are now killed after the load | The old demand was wrong: a liar may send a signed transfer whenever it likes. The first change killed them after 10 s, within P5's 30 s, and was weaker. At 30 s it is as strict for honest payments. It is still **weaker** for the rest: ledgers need agree only once the liars are dead, and abandoned transfers have 30 s more. No test in CI has both |
+| `on_a_real_network_only_a_witness_in_memory…` | It waits for one sync before it kills | The test was wrong, since a start that logged nothing is no restart. Stricter: its first case could pass by that same accident |
+| Two set-ups of the anchor's tests | `pg_ctl promote`, for `pg_promote()` | As strict. The standby is still promoted before the test goes on |
+| `timeouts.test.ts`, "end by the timeout…" | It no longer shares its thread with seven others | As strict: the same body and limits. The others' work was no part of what it tests. It still needs 9 s to be enough |
+| The shop's `stop_first` and `stop_last` | They wait for the stopped instance's threads | The harness was wrong, since no thread outlives a real process. As strict. The product's share of it is [Z4722](bugs/Z4722-a-dropped-write-of-the-send-log-goes-on.md), which has its own test |
+
+### The others
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The shop's tests that [were left weaker](#the-shop) by a call-off on the ledger | That is kept from being signed until the record is lost. Three wait for `cancelled`, where that had to be the first answer | Stricter. Only the service's own records have the cancellation again, and a payout that was opened anew fails them |
+| `a_proposal_gives_a_busy_shop…` | Its lengths beside a liar are back, as the expected failure of [Z4720](bugs/Z4720-a-prompt-liar-keeps-proofs-long.md) | Stricter |
+| The planted `endorsement-not-verified` | It no longer names `forged_endorsements_that_are_dated_now…` | **Narrower.** That trap is unchanged, but its forgeries are now refused for their sender first. The protocol's test still catches the bug, and no trap has a liar spoil a signature in its own name |
+| `an_enrolment_beside_an_older_peer…`, and its planted bug | Deleted with the check that they tested | Sound. No connection has a wire below 5 |
+| `a_slow_gateway_is_kept…` and `overloaded_and_pending_are_retried…`, in the lab | Their other gateways are now busy | As strict for that case. Beside ready ones they demanded what no SDK does, and a new test pins the early copy |
+| The lab's `--retry shipped` | It sends the SDKs' early copy, which it never did | **Another workload,** and a truer one. It adds copies, but leaves a slow gateway sooner, so a scenario's limit on latency can be easier to meet. A gain over its older runs is not all the product's |
+| Four tests of released formats | Each is a function of its fixture | Stricter. The old fixtures meet the same assertions. Only the new indexer of `8fbde3f` may be incomplete |
+| `deploy/debian/check` | It follows the guide's URLs with no TLS, and gives the unit the container's boot id | Stricter, since it demands that the first life is kept. It never had a proxy |
+| `go vet` of the outside check | `-composites=false` | A little looser, since that also spares the standard library's types. It is a lint, and judges no run |
+| The outside check's `D21/status`, reads, `verify` and `learnKeys` | They take a 426, ask again for a replaced committee's proof, and fetch rosters | As strict. Each differs only once a key has changed, which no older run had, and then as the protocol says |
