@@ -946,6 +946,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4500](Z4500-late-polls-read-the-disk.md) | 2 | Late polls of the feed read the disk, and merchants fell 15 s behind | Fixed |
 | [Z4600](Z4600-a-retired-key-and-f-liars-prove-a-balance.md) | 2 | A retired key and `f` liars prove any balance to a reader that missed the roster | Fixed |
 | [Z4740](Z4740-relayed-answers-hold-up-votes.md) | 2 | Liars have honest validators fill the links that carry their votes | Fixed |
+| [Z4780](Z4780-an-unreached-standby-misses-version-2.md) | 3 | A standby that peers cannot dial never hears that version 2 is open | Open |
 | [Z4800](Z4800-a-snapshot-keeps-its-claim.md) | 1 | A snapshot from a recovery joins the life that its original voted in | Fixed |
 | [Z4801](Z4801-a-liar-repeats-signatures.md) | 2 | One liar stops every roster, and with a retired key every checkpoint | Fixed |
 | [Z4803](Z4803-a-snapshot-signs-a-state.md) | 3 | A resumed snapshot signs a state before its peers have answered | Fixed |

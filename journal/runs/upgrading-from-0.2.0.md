@@ -1,6 +1,6 @@
 # Upgrading from 0.2.0
 
-> 2027-01-10, `831411b7`. **The upgrade works. The documents and the package's check were mended.**
+> 2027-01-10, `831411b7`. **The upgrade works. The documents and the package's check were mended, and one stall is open.**
 
 Two promises had not been tested since lineups: that programs of 0.2.0 keep working, and that stored data opens in every later release. A model tested both, as an operator and a user. Every run is here.
 All were on one machine of 32 cores, which other work kept at a load of 60 to 250. So they show what works, and little about time.
@@ -21,7 +21,9 @@ These ran throughout: 0.2.0's command, paying invoices that were then refunded i
 
 In the first, the rig started one validator before the old process had let go of its store. It refused, rightly, and was down for 107 s. The rig's payer of payouts also ran out of money for a minute.
 
-A third network took the long way, with a payment at each stop: `8fbde3f`, 0.1.2 and an enrolment, 0.2.0, a roster to thaw, `831411b7`, enrolling again, and version 2. Each refusal named the right step.
+The second was repeated on the final code, `ac682283`, with the same results.
+
+Another network took the long way, with a payment at each stop: `8fbde3f`, 0.1.2 and an enrolment, 0.2.0, a roster to thaw, `831411b7`, enrolling again, and version 2. Each refusal named the right step.
 
 ### What was wrong
 
@@ -47,6 +49,8 @@ These were left, since each fails safe, and most are in programs that cannot cha
 | Run | Result |
 |---|---|
 | The check, `-upgrade-from` 0.2.0 to `831411b7`, seed 1, excusing only `P8/undecided` | Held, over 151,876 transfers |
+| The same to `ac682283`, seed 2 | **Could not run:** the check could not listen on a port that it had just probed. A wrong guess was a race on its counter. A child that is forked during a probe keeps that listener until its `exec`. In a small program that happened in 222 of 4,555 probes, and in none of 3,143 under `syscall.ForkLock` |
+| That again, unchanged | **Failed once,** on `D6/hung`: a standby did not vote, which is [Z4780](../bugs/Z4780-an-unreached-standby-misses-version-2.md). All else held, over 160,525 transfers. It was not run again |
 | `upgrade-one-machine.toml`, with 0.2.0's lab, to `831411b7` | Passed. All 1,336,418 payments were confirmed, the slowest in 11.0 s |
 | `power-cuts.toml`, with no anchors | [Passes only sometimes](../bugs/Z200-power-cuts-in-quick-succession.md) |
 
@@ -61,6 +65,13 @@ Each ran against a new network of `831411b7`, which begins in version 2.
 | 0.2.0's guides for merchants and exchanges, with the new command | Both passed |
 | 0.2.0's TypeScript SDK and browser wallet, by their own live tests | 18 of 18 |
 | 0.2.0's Python SDK, by its own tests | 32 of 33. The other founds a network that cannot thaw, which is now refused |
+
+These ran against `3bff01ee`.
+
+| Program | Result |
+|---|---|
+| 0.2.0's Python tests and its exchange, with the new SDK | The same 32 of 33 |
+| The guides to wallets, holders, keys and the counter, begun with 0.2.0's command and finished with the new one | All 18 places to switch passed. So its holders' folders, HSM wallets and encrypted keys open |
 
 ## Old formats
 
@@ -79,4 +90,16 @@ Ten formats had no test with a release's own bytes, only hand-made ones or none.
 | Parcels 1 | `619b9194` | [`released.rs`](../../crates/vault/tests/released.rs) | Yes |
 | The TypeScript store | 0.2.0 | [`old-store.test.ts`](../../sdk/typescript/test/old-store.test.ts) | Yes |
 
-No fixture holds old books or a send log on PostgreSQL, which only the rehearsals opened, or indexer 1 on ClickHouse. Nothing opened 0.2.0's store in a browser, or its holders' folders.
+No fixture holds old books or a send log on PostgreSQL, which only the rehearsals opened, or indexer 1 on ClickHouse. Nothing opened 0.2.0's store in a browser.
+
+## The packages
+
+| What | Early | On the final code |
+|---|---|---|
+| A fresh clone: `scripts/demo`, the README's first payment, and its receipt with the demo stopped | | Passed, at `9a4fdee5`, one change to relays before the last. The shop's and the explorer's pages answered, but no browser was driven |
+| `scripts/package` and `scripts/check-package`, with a binary that was built already | Failed, as above. It passed once mended. More runs served to find the boot id and to get the new demand right | Passed, with two invoices paid |
+| TypeScript, from `npm pack` and from a git URL | Passed | Passed |
+| Python, from a wheel and from a git URL, built without optimisation | Passed | Passed |
+| Rust, from a git URL, with no lock file. It has no package | Passed | Passed |
+
+Each SDK was installed outside the checkout, and paid by running its guide's examples, both 0.2.0's and today's.
