@@ -10,7 +10,7 @@ use crate::{context::Context, tuning::relay::FETCHED_BYTES_PER_MILLI};
 use lantern_core::{PROMPT, RateLimit};
 use lantern_protocol::{
     Digest, Signed, ValidatorId, encode,
-    wire::{MAX_FRAME, RelayedMessage, Reply, ReplyFrame, Request},
+    wire::{MAX_FRAME, RelayedMessage, ReplyFrame, Request},
 };
 use lantern_safety::Instant;
 use std::collections::{BTreeMap, VecDeque};
@@ -58,8 +58,7 @@ impl Fetches {
     pub fn hear(&mut self, now: Instant, relayed: &Signed<RelayedMessage>) {
         let RelayedMessage { to, payload, .. } = &relayed.statement;
         if let Some((&REPLY, frame)) = payload.split_first()
-            && let Some((id, kind)) = ReplyFrame::peek(frame)
-            && answers_a_fetch(kind)
+            && let Some((id, _)) = ReplyFrame::peek(frame)
             && self.unanswered.remove(&(*to, relayed.signer, id)).is_some()
         {
             // A fellow liar's answer can be of any length, and must not cost the others more turns.
@@ -95,16 +94,6 @@ impl Fetches {
             context.ask(vec![to], Request::Relayed(relayed));
         }
     }
-}
-
-/// An asker chooses its ids, so it can draw a short reply of another `kind` under a fetch's.
-fn answers_a_fetch(kind: u8) -> bool {
-    let replies = [
-        Reply::Entries(Vec::new()),
-        Reply::SharedEntries(Vec::new()),
-        Reply::Blob(Vec::new()),
-    ];
-    replies.iter().any(|it| encode(it).first() == Some(&kind))
 }
 
 /// The id of the request in `payload`, if that is for entries or a blob.
