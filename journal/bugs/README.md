@@ -929,7 +929,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4352](Z4352-a-liar-frames-an-honest-seat.md) | 2 | A liar can have an honest seat named as a withholder | Fixed |
 | [Z4353](Z4353-a-lowered-meter-starves-deliveries.md) | 3 | Once the meter is lowered, one client can starve others' deliveries | Open |
 | [Z4354](Z4354-forged-splices-hold-up-an-import.md) | 3 | A forged parcel's splices can hold up an import | Open |
-| [Z4400](Z4400-an-attack-fills-gateways.md) | 2 | Under attack at full size, payments take many seconds | Open |
+| [Z4400](Z4400-an-attack-fills-gateways.md) | 2 | At full size, an attack or one slow validator makes payments take many seconds | Open |
 | [Z4620](Z4620-another-devices-receipt.md) | 2 | A wallet that spares its read takes another device's receipt for its own | Fixed |
 | [Z4621](Z4621-a-closed-lane-pays-an-id-again.md) | 2 | After a false glance, a closed lane pays an id again | Fixed |
 | [Z4622](Z4622-a-restart-forgets-a-pause.md) | 1 | A resumed snapshot forgets its pause at a restart | Fixed |
@@ -941,7 +941,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4720](Z4720-a-prompt-liar-keeps-proofs-long.md) | 3 | One liar that answers at once keeps the proofs of reads long | Open |
 | [Z4721](Z4721-one-order-signed-offline-twice-at-once.md) | 2 | Of two calls that signed one order offline, one could be refused | Fixed |
 | [Z4722](Z4722-a-dropped-write-of-the-send-log-goes-on.md) | 2 | A write of the send log whose caller was dropped could land after the next | Fixed |
-| [Z4900](Z4900-a-short-reply-refunds-a-fetch.md) | 3 | Any short reply gave back what a relayed fetch had paid | Fixed |
+| [Z4900](Z4900-a-short-reply-refunds-a-fetch.md) | 3 | Any short reply gives back what a relayed fetch has paid | Open |
 | [Z4901](Z4901-liars-take-a-laggards-turns.md) | 2 | Liars take nearly all the turns of a validator that needs a relay | Partly fixed |
 | [Z4500](Z4500-late-polls-read-the-disk.md) | 2 | Late polls of the feed read the disk, and merchants fell 15 s behind | Fixed |
 | [Z4600](Z4600-a-retired-key-and-f-liars-prove-a-balance.md) | 2 | A retired key and `f` liars prove any balance to a reader that missed the roster | Fixed |

@@ -1,10 +1,13 @@
-# Z4400: Under attack at full size, payments take many seconds
+# Z4400: At full size, an attack or one slow validator makes payments take many seconds
 
 > 2027-01-10, `a536ca7f`. Rank 2. **Open.**
 
 **How it showed.** With 33 attacking and hostile senders, p99 was 18 s. In an earlier run 2,179 payments took over 30 s, which breaks P5. Hostile transfers were still settling 100 s after the load, so no ledgers could be compared.
 
-**The cause** is [Z4740](Z4740-relayed-answers-hold-up-votes.md), as far as one machine shows. Votes waited behind relayed answers. That lengthened the round trip, and so the window admitted less than the load. [The late transfers](../decisions/relaying-apart.md#the-transfers-that-kept-settling) came from the liars' queues.
+**One cause** was [Z4740](Z4740-relayed-answers-hold-up-votes.md): votes waited behind relayed answers. With that fixed, gateways have room. [The late transfers](../decisions/relaying-apart.md#the-transfers-that-kept-settling) came from the liars' queues.
+
+**It is still open.** In [the runs of `ac682283`](../runs/where-the-time-goes.md#the-code-that-ships), on slower machines, the network settled under 100,000 of 150,000 a second under attack. With 33 dark, one validator that lost 62% of its time broke P5.
+A quorum needs every honest validator, and the slowest has no room to spare. The runs under attack left no traces, so other causes are not ruled out.
 
 **Its twin,** at a gateway that is short of processor time, is [Z4760](Z4760-wallets-stay-with-a-starved-gateway.md).
 

@@ -131,8 +131,7 @@ The load from one region was dropped, for lack of time. This was a third cluster
 | One starved gateway | Its wallets stay with it | Twice, one that lost 38 to 50% gave its region a p99 of 9 to 20 s |
 | The tap | An order reads before it signs, for safety | 1,163 ms, against 549 for a payment that does not |
 
-**Not known:** how much of the gap from 0.2.0's 1,409 ms under attack is these slower machines, and how much is our code. No cluster ran both. That is the next run to make.
-The three clusters took 640 core-hours. Each spent two minutes deriving wallets' keys.
+Those three clusters took 640 core-hours. Each spent two minutes deriving wallets' keys.
 
 ## The attack, with both builds on one cluster
 
@@ -160,3 +159,45 @@ But every validator of this cluster was Zen 4, and five lost 18 to 44% to steal.
 ## The code that ships
 
 The question: what are the figures of 0.3.0, in three runs each with 33 dark and with 33 attacking, and after a region is cut off? Only a machine for each honest validator can say. Every run has 40 million wallets.
+
+`ac682283` ran with the shipped defaults. What ships differs from it by [one condition on relayed fetches](../bugs/Z4900-a-short-reply-refunds-a-fetch.md). Every machine was Zen 4, and the median one lost 5 to 8% to steal.
+**It missed the second in every run.** [The manual](../../docs/performance.md#at-full-size) has the users' times.
+
+| Times in ms | 33 dark, seed 8204, 80 s | 8205, 45 s | 8206, 45 s |
+|---|---|---|---|
+| **How long:** confirmed, p50; p99 | 524; **3,474** | 426; **1,409** | 1,704; **27,001** |
+| That p99, over the limit of 223 | 16 | 6.3 | 121. P5 broke 26,527 times |
+| **Phases:** half / 90% / the last | | | |
+| The least | 92 / 185 / 186 | 93 / 186 / 187 | 94 / 185 / 186 |
+| Arrived | 68 / 110 / 155 | 66 / 108 / 140 | 86 / 129 / 267 |
+| Verified | 75 / 117 / 225 | 72 / 114 / 192 | 94 / 139 / 382 |
+| Locked | 78 / 121 / 331 | 75 / 117 / 274 | 96 / 144 / 518 |
+| Synced | 80 / 124 / 355 | 76 / 119 / 290 | 98 / 147 / 602 |
+| The vote is back | 139 / 221 / **440** | 135 / 218 / **379** | 162 / 243 / **706** |
+| The same, for the slowest 1% | 175 / 280 / 712 | 169 / 288 / 933 | 164 / 246 / 690 |
+| The gateway's queue: mean; slowest 1% | 146; 1,234 | 74; 519 | 2,271; 14,277 |
+| Outside the gateway's trace: mean; slowest 1% | 102; 4,431 | 48; 1,333 | 1,486; 14,850 |
+| **Up to the 90%:** distance; sending; computing; disk; waiting for a thread | 90; 22; 7; 2; 2 | 89; 21; 5; 2; 2 | 91; 36; 9; 2; 3 |
+| The median validator's machine is idle | 65% | 66% | 70% |
+| Stolen from the worst validator: in all; in its worst second | 32%; 76% | 23%; 57% | 62%; 84% |
+| **Why the last were last** | A slow machine, for 43% of payments, and the worst robbed, for 24% | The same two, for 53% and 16% | The worst robbed, for 65%, and the slow one, for 25% |
+
+- **The slow machine had little steal.** It took about twice the processor time for the same work: 161% of a core to verify, against 87, and 77% for its rules, against 36. We take that for a crowded host.
+- **The 90% are where they were,** 13 to 16 ms behind `a536ca7f` in the first two runs. The tail behind them grew from 26 ms to 161 and 219.
+- **Most of the slowest hundredth's time is outside the traces,** between a payment's being due and its reaching the gateway that confirmed it. We did not trace that. One gateway lost 27 to 34% to steal in all three runs, and [the load now sends early copies](../decisions/a-starved-gateway.md), so that change is not ruled out.
+
+**Under attack** (seeds 8201 to 8203, 45 s each) it settled 91,000, 97,000 and 94,000 a second. Thirty seconds after the load, 9.3%, 0.6% and 9.8% of payments were unconfirmed. The worst validator lost 31, 44 and 29% to steal, and the slow machine also hosted a liar.
+In the second run gateways had room: their link threads ran for 39% and waited for 28%. We gave the machines 35 s to report their states, and none did. So there are no traces, and no ledger was compared.
+
+**The cut was not run,** because those runs took longer than planned, and used up our allowance of machines. Nor were the peak, new keys, a skewed load, or 0.2.0 beside this build. This cluster took 233 core-hours.
+
+### What stands in the way now
+
+**A quorum waits for its slowest machine, and among 67 shared ones, that has a half to a third of the usual speed.** There, 150,000 a second is about all that it can do. So p99 follows the luck of the draw: 524 ms on one cluster, and 1.4 to 27 s on another.
+The lever is a validator's cost, of 11 µs a transfer against a limit of 1.25, and above all the 2.4 µs on its one rules' thread.
+
+We would measure differently, too:
+
+- **Run the last release on every cluster.** Of our six clusters, only the one that did so told the code from the machines.
+- **Give each liar a machine.** It takes two cores and much of the tunnel from the honest validator beside it, which no real attacker could. We kept that placement, so as not to ease a test that was failing.
+- **Look at the first run before queueing the rest.** Two more runs under attack taught us nothing, and cost the cut and the comparison.
