@@ -2120,6 +2120,8 @@ No older scenario or seed changed, and every planted edit still applies. What is
 | Two set-ups of the anchor's tests | `pg_ctl promote`, for `pg_promote()` | As strict. The standby is still promoted before the test goes on |
 | `timeouts.test.ts`, "end by the timeout…" | It no longer shares its thread with seven others | As strict: the same body and limits. The others' work was no part of what it tests. It still needs 9 s to be enough |
 | The shop's `stop_first` and `stop_last` | They wait for the stopped instance's threads | The harness was wrong, since no thread outlives a real process. As strict. The product's share of it is [Z4722](bugs/Z4722-a-dropped-write-of-the-send-log-goes-on.md), which has its own test |
+| The outside check's probe of a port | No child is forked meanwhile | As strict. It is set-up only |
+| The simulator's seed 29, beside the fix of [Z4900](bugs/Z4900-a-short-reply-refunds-a-fetch.md) | The fix was taken out, and its new test is expected to fail | By the rule: the system changed, and the seed did not. This judge had proposed that fix |
 
 ### The others
 
@@ -2135,3 +2137,12 @@ No older scenario or seed changed, and every planted edit still applies. What is
 | `deploy/debian/check` | It follows the guide's URLs with no TLS, and gives the unit the container's boot id | Stricter, since it demands that the first life is kept. It never had a proxy |
 | `go vet` of the outside check | `-composites=false` | A little looser, since that also spares the standard library's types. It is a lint, and judges no run |
 | The outside check's `D21/status`, reads, `verify` and `learnKeys` | They take a 426, ask again for a replaced committee's proof, and fetch rosters | As strict. Each differs only once a key has changed, which no older run had, and then as the protocol says |
+
+### Planted bugs that were run
+
+Seventeen were planted in `071bd309`, one at a time. **Every test that each names failed with its bug, and passed without it.** The rest of the file was not run here.
+
+| Which | How |
+|---|---|
+| `a-claim-outlasts-a-pause`, `a-snapshot-signs-a-state` and `anyone-may-repeat-a-ballot`, which are new. The eight for keys that name traps, from `a-committee-never-closes` to `a-retired-keys-cursor-is-replayed` | `scripts/test-planted-bugs` |
+| `snapshots-draw-the-same-lives`, which is new. The other four for keys, from `a-retired-keys-vouch-is-kept` to `a-former-committee-answers-reads`. And `endorsement-not-verified` | The same edits and tests, with only their own crates built |

@@ -10,6 +10,6 @@ Votes still have their own connection.
 **A fix that lost.** In `ac682283`, only entries or a blob gave anything back. But version 1 asks about spells and tenures by requests for blobs, so a validator that was cut off could ask only four of those a second through each gateway.
 The simulator's seed 29 then broke P5, and we took the fix out.
 
-**What might mend it.** Let the first reply of any kind give the price back, but remember the fetch, and charge for entries or a blob that come later. Honest traffic would pay what it does now.
+**What might mend it.** Let the first reply of any kind give the price back, but remember the fetch, and charge for entries or a blob that come later. Honest traffic would pay about what it does now. A draft of that passed seed 29, and was put to no other test. The test below would then have to send the long answer too.
 
 **Test.** `only_entries_or_a_blob_give_back_what_a_fetch_paid`, in [`relaying.rs`](../../crates/gateway-rules/tests/gateway/relaying.rs), is expected to fail.

@@ -37,10 +37,11 @@ Its faults were nearly all places where a seat stood for a key. Here an answer, 
   Each confirmed all 550,000. The worst ten seconds' p99 was 328, 356 and 369 ms, and the slowest payment took 647 ms. The roster opened at 11 s, and all five new keys voted by 24 s. The lab tells its wallets of the roster, which real ones fetch.
 - **Seeds,** with `KEYS=1 ROSTERS=1`, before the last merges: 200 plain ones with 555 changes of key, and 450 with reboots, anchors or the worst liar. None broke a rule. That mode triples the time allowed for a truce, and changes only the seats of forgetful validators and of liars about recovery.
 - **Real processes:** `cli/tests/keys.rs`, and a test in each of TypeScript and Python. The first found that the indexer dropped a header's committee when it rebuilt a receipt.
+- **The twelve planted bugs,** on `071bd309`. [Each was caught](../replaced-tests.md#planted-bugs-that-were-run).
 
 ## What is left
 
-- **The twelve planted bugs have not been run.** Their edits apply, but nobody has seen their tests fail. The model's `OutPassesLaterKeys`, `VotesNameNoRoster` and `ReportsOfAnyRoster` got none here.
+- The model's `OutPassesLaterKeys`, `VotesNameNoRoster` and `ReportsOfAnyRoster` have no planted bug.
 - No program of 0.2.0 was run across a change of keys. A test sends its request, and gets the 426.
 - **Whoever gathers more than `f` keys of one committee, retired or not, can forge that committee's receipts.** A shop that delivers such a receipt [does not find out](../bugs/Z4804-retired-keys-keep-their-power.md). No design that lets old receipts verify offline can prevent it.
 - A till with no connection cannot check a short receipt that needs a new key. The phone can carry the key, but not its roster.
