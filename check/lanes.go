@@ -72,8 +72,11 @@ func (c *Client) ReadLane(account Address, lane uint64) (result LaneReading, ok 
 		if !ok {
 			return strings.Replace(reply.Code, "ok", "wrong", 1)
 		}
-		reading, err := c.VerifyLaneRead(query, proof)
-		if err != nil {
+		var reading LaneReading
+		err := c.verified(func() (err error) { reading, err = c.VerifyLaneRead(query, proof); return err })
+		if err == errReplaced {
+			return "replaced"
+		} else if err != nil {
 			record.Wrong("P1/bad-receipt", "%v gave a lane's proof that fails: %v: %+v", g, err, proof)
 			return "wrong"
 		}

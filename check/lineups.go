@@ -9,18 +9,47 @@ import (
 	"time"
 )
 
-// Lineup has a life for each seat, in the committee of the genesis.
+// Lineup has a life for each seat. Their generations tell its committee.
 type Lineup [validators]uint64
 
 const firstWithLineups = 2 // The version of the rules.
 
 func (l Lineup) isZero() bool { return l == Lineup{} }
 
+const generation = 1 << 56 // What a new key adds to its seat's lives.
+
+// committees gives each committee's number, by its lowest lineup.
+var committees sync.Map
+
+func (l Lineup) committee() uint16 {
+	for seat := range l {
+		l[seat] -= l[seat] % generation
+	}
+	if number, ok := committees.Load(l); ok {
+		return number.(uint16)
+	}
+	return 0
+}
+
+// reseat begins a generation for each seat whose key this committee has changed.
+func reseat(committee uint16, before, after []Address) {
+	claims.Lock()
+	defer claims.Unlock()
+	var lowest Lineup
+	for seat, life := range claims.highest {
+		if lowest[seat] = life - life%generation; before[seat] != after[seat] {
+			lowest[seat] += generation
+			claims.highest[seat] = lowest[seat]
+		}
+	}
+	committees.Store(lowest, committee)
+}
+
 func (l Lineup) bytes() []byte {
 	if l.isZero() {
 		return borsh(uint16(0), uint16(0))
 	}
-	out := borsh(uint16(len(l)), uint16(0))
+	out := borsh(uint16(len(l)), l.committee())
 	for _, life := range l {
 		out = append(out, borsh(life)...)
 	}
@@ -69,9 +98,11 @@ func learnClaims(reply []byte) {
 		return
 	}
 	for _, claim := range shown {
-		if claim.Life < 1<<56 && c.SignedBy(claim.Signer, claim.Signature, "lantern/life", claim.Life) {
+		if c.SignedBy(claim.Signer, claim.Signature, "lantern/life", claim.Life) {
 			claims.Lock()
-			claims.highest[claim.Signer] = max(claims.highest[claim.Signer], claim.Life)
+			if highest := &claims.highest[claim.Signer]; claim.Life/generation == *highest/generation {
+				*highest = max(*highest, claim.Life)
+			}
 			claims.Unlock()
 		}
 	}

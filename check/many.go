@@ -128,8 +128,11 @@ func (t *Town) lookAtMany(rng *rand.Rand) bool {
 			return strings.Replace(reply.Code, "ok", "wrong", 1)
 		}
 		end := now()
-		witnesses, err := t.VerifyMany(q, proof)
-		if err != nil {
+		var witnesses [][]Witness
+		err := t.verified(func() (err error) { witnesses, err = t.VerifyMany(q, proof); return err })
+		if err == errReplaced {
+			return "replaced"
+		} else if err != nil {
 			record.Wrong("D143/bad-proof", "%v gave a proof that fails: %v: %+v", g, err, proof)
 			return "wrong"
 		}

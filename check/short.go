@@ -185,7 +185,10 @@ func (t *Town) learnKeys(till *Till) {
 		var list struct{ Keys []SignedKey }
 		t.call(briefly(), "short-keys", nil, g, "/v1/short-keys", nil).into(&list)
 		for _, key := range list.Keys {
-			if !till.Learn(key) {
+			if till.Learn(key) {
+				continue
+			}
+			if t.learnRosters(); !till.Learn(key) { // A new key may have certified it.
 				record.Wrong("D137/bad-short-receipt", "%v listed a bad key: %+v", g, key)
 			}
 		}

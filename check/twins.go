@@ -17,7 +17,7 @@ var anchorSetting = regexp.MustCompile(`(?m)^anchor = .*\n`)
 
 // twinOf copies the folder of a validator, which must not be running on it, for a process at other addresses.
 func (s *Scene) twinOf(x *Node, settings func(string) string) *Node {
-	twin := &Node{name: x.name + "-copy", dir: x.dir + "-copy", listen: s.address(), admin: s.address(), id: x.id, key: x.key, program: x.program}
+	twin := &Node{name: x.name + "-copy", dir: x.dir + "-copy", listen: s.address(), admin: s.address(), id: x.id, key: x.ownKey(), program: x.program}
 	must(os.RemoveAll(twin.dir))
 	x.copy(".", filepath.Join("..", twin.name))
 	moved := strings.NewReplacer(x.address(), twin.listen, x.admin, twin.admin).Replace(string(need(os.ReadFile(x.path("validator.toml")))))

@@ -4,6 +4,7 @@ package main
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"lanternpay"
 	codec "lanternpay/borsh"
@@ -40,10 +41,14 @@ var (
 )
 
 // Committee verifies reads too.
-type Committee struct{ *lanternpay.Network }
+type Committee struct {
+	*lanternpay.Network
+	following       sync.Mutex
+	rosters, newest atomic.Uint32 // The numbers of the last known roster, and of the committee in office.
+}
 
 func NewCommittee(g Genesis) *Committee {
 	network := need(lanternpay.NewNetwork(g))
 	network.Good = new(sync.Map)
-	return &Committee{network}
+	return &Committee{Network: network}
 }
