@@ -262,6 +262,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../ch
 | [Breaking the fixes of 0.3.0](runs/breaking-the-fixes-of-0.3.0.md) | Cancelling, refusals, feeds, the shop and settings under faults: four finds, and what held. |
 | [Four full-size runs of 0.2.0](runs/full-size-0.2.0.md) | It missed the second under attack, and its feed collapsed in overload. |
 | [The check of `a536ca7f`](runs/checking-a536ca7f.md) | Whole runs under faults, checks of call-offs and glances, one false gap, and a verdict on each promise. |
+| [The check of `ac682283`](runs/checking-ac682283.md) | Ten runs of 0.3.0 under faults, with changing keys and a keyring. One failed, on a disk budget. The false gap, traced. |
 | [Figures on many machines, before 0.3.0](runs/figures-before-0.3.0.md) | The manual's figures for `91427587`: the target, the peak, lossy links, and two consensus systems. |
 | [Figures on one machine, before 0.3.0](runs/figures-on-one-machine-before-0.3.0.md) | The same for costs, 40 million wallets, outages, floods, shops and thawing. |
 | [An exchange, from the guides alone](runs/an-exchange-from-the-guides.md) | Each step's time at a thousand and a million accounts, and five finds. |

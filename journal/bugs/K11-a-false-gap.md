@@ -168,6 +168,8 @@ With a cursor and no word on what is held, an SDK can settle nothing, and says o
 
 ## Where it stands
 
+[Real processes](../runs/checking-ac682283.md#the-false-gap-of-the-last-check) show that a subscriber at a paused gateway now gets gaps that 0.2.0 spared it.
+
 `gap` means "a missed payment cannot be ruled out", and only `missing` says that one was. So what is left is a "not known" where 0.2.0 sometimes knew, and no wrong answer.
 
 The lost tests are restored in two halves. `feed.rs` demands one gap from a gateway whose quorum has lost its feeds, and from one that lost a stretch of a busy shop's. `a_busy_shop_that_gives_no_sum_…`, in `cli/tests/credits.rs`, gives such a gap to an SDK that was told no sum, beside real validators. It demands no gap unless a payment is hidden.

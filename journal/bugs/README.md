@@ -953,3 +953,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4804](Z4804-retired-keys-keep-their-power.md) | 2 | Retired keys can still move money, and a delivery does not show a forgery | Open |
 | [Z4805](Z4805-a-later-key-voids-a-short-receipt.md) | 3 | A later key of a seat makes a true short receipt fail | Fixed |
 | [Z4880](Z4880-a-gateway-that-is-behind-refuses-a-receipt.md) | 2 | A gateway that has missed a roster calls a true receipt invalid | Fixed |
+| [Z4881](Z4881-no-pruning-while-an-anchor-is-down.md) | 3 | A validator outgrows its disk budget while its anchor is down | Open |
