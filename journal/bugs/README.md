@@ -943,6 +943,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4722](Z4722-a-dropped-write-of-the-send-log-goes-on.md) | 2 | A write of the send log whose caller was dropped could land after the next | Fixed |
 | [Z4900](Z4900-a-short-reply-refunds-a-fetch.md) | 3 | Any short reply gives back what a relayed fetch has paid | Open |
 | [Z4901](Z4901-liars-take-a-laggards-turns.md) | 2 | Liars take nearly all the turns of a validator that needs a relay | Partly fixed |
+| [Z4723](Z4723-spare-memory-doubles-a-small-gateway.md) | 3 | Spare memory could double a small gateway under attack | Fixed below 1 GiB |
 | [Z4500](Z4500-late-polls-read-the-disk.md) | 2 | Late polls of the feed read the disk, and merchants fell 15 s behind | Fixed |
 | [Z4600](Z4600-a-retired-key-and-f-liars-prove-a-balance.md) | 2 | A retired key and `f` liars prove any balance to a reader that missed the roster | Fixed |
 | [Z4740](Z4740-relayed-answers-hold-up-votes.md) | 2 | Liars have honest validators fill the links that carry their votes | Fixed |

@@ -17,6 +17,7 @@ So a preloaded library delayed threads instead, by up to 100 or 300 ms: after 3%
 | The shop's `stories` | 1 of 6 runs of the suite. With syncs of the send log delayed by up to 40 to 160 ms, 7 of 8 | The tests stop an instance within their own process. Its thread went on to rename the last run into place, under the next instance's witness. That looks like a reboot, so signing halted | Stopping waits for those threads | 0 of 6, and 0 of 8 |
 | TypeScript: `a wallet with no connection signs one funded order…` | 1 of 8 | A race in the SDK, [Z4721](../bugs/Z4721-one-order-signed-offline-twice-at-once.md) | In the SDK | A test that forces the race passes |
 | TypeScript: `…end by the timeout…` | 1 of 8, at a load of 170 | It had signed nothing in its 9 s. It shared a thread with seven other tests, which is the likely cause | It runs alone | Not looped |
+| `an_idle_http2_connection_takes…` | 1 of 2 later runs of CI, and 2 of 12 alone | Spare memory, [Z4723](../bugs/Z4723-spare-memory-doubles-a-small-gateway.md) | In the servers | 0 of 16, at under 350 MiB of 512 |
 | The outside check, as a thaw began | One run by hand | It probes a port, and a child that was forked just then kept it until its `exec` | No fork during a probe | Beside loops of forks, 0 of 3,143 probes, and 222 of 4,555 before |
 
 **The first is very likely what failed in CI.** It waits out 90 s, and its failing runs took 108 to 123 s. No log proves that.

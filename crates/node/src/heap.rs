@@ -29,9 +29,14 @@ pub fn keep_heap_ready() {
 }
 
 /// How much to keep ready: none for a small process, a few seconds' growth for a large one, and never the last of the `limit`.
+///
+/// The allocator's next blocks shift, so more than this gets touched. That could double a small process (bug Z4723).
 fn room_ahead(resident: u64, limit: u64) -> u64 {
-    let spare = limit.saturating_sub(resident);
-    (resident.min(spare) / 4).min(1 << 30)
+    let (spare, gib) = (limit.saturating_sub(resident), 1 << 30);
+    if resident < gib {
+        return 0;
+    }
+    (resident.min(spare) / 4).min(gib)
 }
 
 /// Touches the first of the allocator's next `blocks` that is not among the `touched`. Returns whether there was one.
@@ -56,10 +61,11 @@ fn it_takes_nothing_from_a_small_process_or_a_full_machine() {
         |(resident, limit): (u64, u64)| room_ahead(resident << 20, limit << 20) / BLOCK as u64;
     let cases = [
         (100, 32_000),
+        (1_000, 32_000),
         (4_000, 32_000),
         (40_000, 48_000),
         (7_900, 8_000),
         (4_000, 0),
     ];
-    assert_eq!(cases.map(blocks), [0, 32, 33, 0, 0]);
+    assert_eq!(cases.map(blocks), [0, 0, 32, 33, 0, 0]);
 }
