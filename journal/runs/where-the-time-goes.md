@@ -160,7 +160,7 @@ But every validator of this cluster was Zen 4, and five lost 18 to 44% to steal.
 
 The question: what are the figures of 0.3.0, in three runs each with 33 dark and with 33 attacking, and after a region is cut off? Only a machine for each honest validator can say. Every run has 40 million wallets.
 
-`ac682283` ran with the shipped defaults. What ships differs from it by [one condition on relayed fetches](../bugs/Z4900-a-short-reply-refunds-a-fetch.md). Every machine was Zen 4, and the median one lost 5 to 8% to steal.
+`ac682283` ran with the shipped defaults. What ships differs from it by [one condition on relayed fetches](../bugs/Z4900-a-short-reply-refunds-a-fetch.md), and by [no spare memory below 1 GiB](../bugs/Z4723-spare-memory-doubles-a-small-gateway.md). Every machine was Zen 4, and the median one lost 5 to 8% to steal.
 **It missed the second in every run.** [The manual](../../docs/performance.md#at-full-size) has the users' times.
 
 | Times in ms | 33 dark, seed 8204, 80 s | 8205, 45 s | 8206, 45 s |
