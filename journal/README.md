@@ -37,6 +37,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 |---|---|---|
 | [A seeded mix of all three wallets](decisions/a-seeded-mix-of-wallets.md) | One test holds three SDKs on two devices to the final ledger. | Holds |
 | [Lineups](decisions/lineups.md) | One rule for lost disks, twins and new keys: a quorum counts only among the lives that its batch names. | Holds |
+| [Sharing the graces](decisions/sharing-the-graces.md) | A recovery waits out one grace, whatever restarts or returns meanwhile. | Holds |
 | [Building lineups](decisions/building-lineups.md) | Which of its rules are in the code, where they depart from it, and what liars who claim cost. | Holds |
 | [Images](decisions/images.md) | A pause is a break, a word deletes the last row, and the stamp holds the files' identity. | Holds |
 | [Keepers and names](decisions/keepers-and-names.md) | A life has one witness or row. An upgraded seat leaves life 0 with no pause. | Holds |

@@ -954,4 +954,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4804](Z4804-retired-keys-keep-their-power.md) | 2 | Retired keys can still move money, and a delivery does not show a forgery | Open |
 | [Z4805](Z4805-a-later-key-voids-a-short-receipt.md) | 3 | A later key of a seat makes a true short receipt fail | Fixed |
 | [Z4880](Z4880-a-gateway-that-is-behind-refuses-a-receipt.md) | 2 | A gateway that has missed a roster calls a true receipt invalid | Fixed |
-| [Z4881](Z4881-no-pruning-while-an-anchor-is-down.md) | 3 | A validator outgrows its disk budget while its anchor is down | Open |
+| [Z4881](Z4881-no-pruning-while-an-anchor-is-down.md) | 3 | A validator outgrows its disk budget while its anchor is down | Fixed |
+| [Z5400](Z5400-a-restart-costs-a-second-grace.md) | 2 | A restart in a recovery costs a second grace | Fixed |
+| [Z5401](Z5401-a-returning-peer-begins-a-whole-grace.md) | 2 | A peer that comes back begins a whole grace | Fixed |
+| [Z5402](Z5402-two-losses-in-turn-end-a-network.md) | 2 | Two lost stores, 13 s apart, end a network of four for good | Fixed |
+| [Z5403](Z5403-a-grace-while-no-quorum-votes.md) | 2 | A claim gets a whole grace while no quorum votes | Fixed |
+| [Z5404](Z5404-the-grace-follows-the-catching-up.md) | 3 | The grace begins only after the catching up | Fixed |
+| [Z5301](Z5301-a-validator-that-shuns-never-recovers.md) | 2 | A validator that shuns a seat does not come back from a reboot | Fixed |
+| [Z6003](Z6003-honest-keys-shorten-a-forged-receipt.md) | 1 | Honest keys in office sign a short receipt for a transfer that never settled | Fixed |

@@ -1,6 +1,6 @@
 # Z4881: A validator outgrows its disk budget while its anchor is down
 
-> 2027-01-10, `ac682283`. Rank 3. **Open.**
+> 2027-01-10, `ac682283`. Rank 3. **Fixed.**
 
 **Found by** [the outside check](../runs/checking-ac682283.md), with `-anchor` and seed 676798. It breaks D27. No answer was wrong, and payments went on.
 
@@ -24,6 +24,10 @@ It then believes that no checkpoint has come, and settles beyond its budget to h
 
 Where the growth ends: no run filled a file system. At 150,000 transfers a second the log grows by 2 TB a day, so a budget of 17 GiB would last about 13 minutes at most. That is arithmetic.
 
-## What might mend it
+## The fix
 
-A validator that cannot sign should not go beyond its budget to sign. It could stop settling there, as a full one does. Nothing was tried, since the code was frozen.
+The code bore the guess out: `turns_before_going_over`, in `validator-rules/src/budget.rs`, never asked whether the validator could sign. One whose anchor has confirmed no round for 1.5 s now stays full.
+
+**The cost.** It has more to catch up once the anchor is back.
+
+**The test** is `one_whose_anchor_is_down_keeps_within_its_budget`, in `sim/tests/traps/over_budget.rs`. Before the fix the store took 148,830 bytes of 60,133. With checkpoints of a tenth of the budget it passed even then, since a download paused the fetching.

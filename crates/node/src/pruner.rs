@@ -137,6 +137,7 @@ impl Pruner {
 
     /// Notes whether the others need `validator`, and what its private snapshot takes.
     pub fn note_need(&self, validator: &Validator) {
+        (self.told.is_anchor_silent).store(validator.is_anchor_silent(), Relaxed);
         (self.told.private_bytes).store(validator.private_bytes(), Relaxed);
         self.told
             .is_indispensable
@@ -219,6 +220,7 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     let for_vault = usage.needed_log.saturating_sub(for_rules);
     let demand = DiskDemand {
         is_indispensable: told.is_indispensable.load(Relaxed),
+        is_anchor_silent: told.is_anchor_silent.load(Relaxed),
         is_downloading: status.is_some_and(|status| status.fetching.is_some()),
         is_vault_behind: for_vault > 0,
         do_payments_wait: told.do_payments_wait.load(Relaxed),

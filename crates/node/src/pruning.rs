@@ -21,6 +21,7 @@ use std::{
 pub(crate) struct Told {
     pub progress: Arc<Progress>,
     pub is_indispensable: AtomicBool,
+    pub is_anchor_silent: AtomicBool,
     pub do_payments_wait: AtomicBool,
     pub private_bytes: AtomicU64,
 }

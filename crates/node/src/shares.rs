@@ -76,6 +76,11 @@ impl Shares {
         asker.answer(budgets, Reply::Share(is_settled.then_some(share)));
     }
 
+    /// Who waits for the answer to `delivery`, and so pays for what that needs from the disk.
+    pub fn asker(&self, delivery: u64) -> Option<Arc<Connected>> {
+        self.held.lock().get(&delivery)?.0.0.upgrade()
+    }
+
     pub fn hold(&self, delivery: u64, asker: Asker, share: BlsSignature) {
         let mut held = self.held.lock();
         held.insert(delivery, (asker, share));

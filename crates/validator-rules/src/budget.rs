@@ -7,6 +7,7 @@
 //! But that checkpoint may need this validator's signature, which it cannot give until it has caught up. So it settles again, *over
 //! budget*: at once if the others are too few to go on without it, and otherwise if no checkpoint comes in a turn. On a file system
 //! that is no larger than the budget, it stops early enough to leave room for that. No budget ever ends the process.
+//! One whose anchor is silent can sign nothing, so it stays full.
 //!
 //! No checkpoint frees what only a vault still needs. One that is full of that waits for the vault, unless payments need it.
 //!
@@ -59,6 +60,8 @@ impl DiskUsage {
 pub struct DiskDemand {
     /// Whether the others are too few to go on without it.
     pub is_indispensable: bool,
+    /// Whether its anchor has stopped answering, so that it can sign nothing.
+    pub is_anchor_silent: bool,
     /// Whether it is downloading a checkpoint.
     pub is_downloading: bool,
     /// Whether some of the log is kept only for a vault.
@@ -170,6 +173,7 @@ fn change<T: Copy + PartialEq>(old: &mut T, new: T) -> Option<T> {
 /// seem able, but Byzantine ones can answer and never sign.
 fn turns_before_going_over(demand: &DiskDemand) -> Option<u64> {
     match (demand.is_indispensable, demand.is_downloading) {
+        _ if demand.is_anchor_silent => None,
         _ if demand.is_vault_behind => demand.do_payments_wait.then_some(0),
         (true, _) => Some(0),
         (false, false) => Some(1),

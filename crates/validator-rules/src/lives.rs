@@ -2,13 +2,16 @@
 //! `lantern-safety`. Everything that is decided here serves only liveness.
 //!
 //! - `showing.rs`: whoever makes lineups learns of each claim before a floor rises to it.
+//! - `graces.rs`: when a floor rises.
 //! - `lodging.rs`: our part in a peer's admission.
 //! - `joining.rs`: our own.
 
+mod graces;
 mod joining;
 mod lodging;
 mod showing;
 
+use graces::Graces;
 pub(super) use joining::{Joining, Patience};
 pub(super) use lodging::Lodgings;
 pub(super) use showing::{Showing, lineup_of, show_claims};

@@ -7,8 +7,8 @@ use super::{
     *,
 };
 use lantern_protocol::{
-    Certificate, Life, LineupId, Signed, SignedBatch, StateClaim,
-    wire::{Delivery, Request, RequestFrame},
+    Certificate, Life, LineupId, Occasion, Signed, SignedBatch, StateClaim,
+    wire::{Delivery, Reply, Request, RequestFrame},
 };
 use lantern_validator_rules::{Audience, Effect, Input, Machine, Time, Validator};
 use std::collections::BTreeMap;
@@ -158,23 +158,43 @@ fn a_quorum_of_retired_keys_moves_no_money() {
     assert_eq!(balance, 100, "retired keys have spent Alice's money");
 }
 
-/// Bug Z4804. The liar has put by the vote of an honest validator for the loser of a slot. Then one key is retired, and leaks.
-#[test]
-#[should_panic(expected = "a forged receipt is called settled")]
-fn a_delivery_exposes_a_receipt_that_a_retired_key_has_completed() {
+/// The true receipt of a slot, and a second one. The liar has put by the vote of an honest validator for the loser. Then one key
+/// is retired, and leaks.
+fn with_a_second_receipt() -> (Cluster, [Receipt; 2]) {
     let mut cluster = of_four();
     scatter(&mut cluster);
     let lost = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
     let put_by = cluster.collect(&lost, &[1], &[LIAR]);
     let won = cluster.founding.transfer(ALICE, 0, RIVAL, 100);
-    cluster.pay(won, &[0, 2, LIAR]);
+    let paid = cluster.pay(won, &[0, 2, LIAR]);
     cluster.heal();
     replace(&mut cluster, &[0], ALL);
     succeeds(&mut cluster, 0);
     settles(&mut cluster, HONEST, RIVAL, 100);
 
-    let receipt = forge(&cluster, &lost, put_by, &[0]);
-    receipt.verify(&cluster.founding.network).unwrap();
+    let forged = forge(&cluster, &lost, put_by, &[0]);
+    forged.verify(&cluster.founding.network).unwrap();
+    (cluster, [paid, forged])
+}
+
+/// Bug Z6003. A share leaves only on the answer `Settled`.
+#[test]
+fn honest_keys_shorten_only_the_receipt_that_settled() {
+    let (mut cluster, receipts) = with_a_second_receipt();
+    for &signer in HONEST {
+        let shares = receipts.clone().map(|receipt| {
+            let request = Request::Shorten(receipt.into(), Occasion::Lineup(cluster.lineup()));
+            cluster.ask(signer, request).unwrap() == Reply::Delivered(Delivery::Settled)
+        });
+        assert_eq!(shares, [true, false], "at validator {signer}");
+    }
+}
+
+/// Bug Z4804.
+#[test]
+#[should_panic(expected = "a forged receipt is called settled")]
+fn a_delivery_exposes_a_receipt_that_a_retired_key_has_completed() {
+    let (mut cluster, [_, receipt]) = with_a_second_receipt();
     let answer = cluster.deliver(2, receipt);
     assert_ne!(
         answer,

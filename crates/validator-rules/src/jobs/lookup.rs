@@ -11,8 +11,11 @@ use crate::{
     tuning::jobs::{MEMORY_SPEEDUP, REPLY_BYTES, SCAN_BYTES},
 };
 use lantern_protocol::{
-    Address, Batch, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Slot, Transfer,
-    wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Reply, RequestError},
+    Address, Batch, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Receipt, Slot,
+    Transfer,
+    wire::{
+        Delivery, Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Reply, RequestError,
+    },
 };
 use lantern_safety::LogIndex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -21,6 +24,8 @@ use std::{collections::BTreeMap, sync::Arc};
 pub(crate) enum Lookup {
     /// The receipt for a slot, from the record at an index.
     Receipt(Slot, LogIndex),
+    /// Whether the record at an index certifies this very transfer.
+    Settled(Box<Transfer>, LogIndex),
     /// The entries in the records at these indexes, and whether they may share their batches.
     Entries(Vec<LogIndex>, bool),
     Payments(Vec<Address>, Stretch),
@@ -42,19 +47,15 @@ pub(crate) struct Stretch {
 
 impl Lookup {
     pub fn run(self, network: &Network, disk: &dyn Disk) -> Reply {
-        let entry = |index| read_entry(disk, index).ok().flatten();
         let not_kept = Reply::Rejected(RequestError::NotKept);
         match self {
-            Self::Receipt(slot, index) => entry(index)
-                .and_then(|entry| {
-                    let is_wanted = |transfer: &Transfer| transfer.slot() == slot;
-                    let transfers = entry.transfers();
-                    let found = (0..transfers.len()).filter(|&leaf| is_wanted(&transfers[leaf]));
-                    bundle(network, &entry, found.collect(), is_wanted)?
-                        .receipts()
-                        .next()
-                })
-                .map_or(not_kept, |receipt| Reply::Receipt(Box::new(receipt))),
+            Self::Receipt(slot, index) => {
+                let found = receipt(network, disk, slot, index);
+                found.map_or(not_kept, |receipt| Reply::Receipt(Box::new(receipt)))
+            }
+            Self::Settled(transfer, index) => receipt(network, disk, transfer.slot(), index)
+                .filter(|receipt| *receipt.transfer() == *transfer)
+                .map_or(not_kept, |_| Reply::Delivered(Delivery::Settled)),
             Self::Entries(indexes, may_share) => entries(disk, indexes, may_share),
             Self::Payments(accounts, mut stretch) => {
                 let watched = Watched::accounts(accounts);
@@ -158,6 +159,16 @@ impl ReplyBudget {
         self.used += bytes;
         is_first || self.used <= REPLY_BYTES
     }
+}
+
+/// The receipt for `slot`, from the record at `index`.
+fn receipt(network: &Network, disk: &dyn Disk, slot: Slot, index: LogIndex) -> Option<Receipt> {
+    let entry = read_entry(disk, index).ok()??;
+    let is_wanted = |transfer: &Transfer| transfer.slot() == slot;
+    let transfers = entry.transfers();
+    let found = (0..transfers.len()).filter(|&leaf| is_wanted(&transfers[leaf]));
+    let bundle = bundle(network, &entry, found.collect(), is_wanted)?;
+    bundle.receipts().next()
 }
 
 /// As many entries as fit in a reply. Liars can certify one batch in thousands of parts, so if they `may_share` it, it is

@@ -39,7 +39,7 @@ pub(crate) fn show_claims(
     let (safety, me) = (replica.safety(), replica.me());
     let highest = |seat| {
         let own = safety.claim().filter(|_| seat == me);
-        let claims = [own, lodgings.in_grace(seat), safety.floor_claim(seat)];
+        let claims = [own, lodgings.graces.shown(seat), safety.floor_claim(seat)];
         claims.into_iter().flatten().max_by_key(|it| it.statement)
     };
     let is_above = |claim: &&Signed<Life>| claim.statement > lineup.life(claim.signer);

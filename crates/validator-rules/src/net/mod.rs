@@ -43,6 +43,8 @@ pub(super) struct Net {
     queue: EffectQueue,
     synced_at: Instant,
     touched_at: Instant,
+    /// When we first touched the anchor since it last confirmed a round.
+    unconfirmed_since: Option<Instant>,
     last_id: u64,
     /// When each peer last answered on its own link.
     heard_at: Vec<Instant>,
@@ -62,6 +64,7 @@ impl Net {
             queue: EffectQueue::new(replica.safety().wal().synced()),
             synced_at: Instant::ZERO,
             touched_at: replica.now().steady,
+            unconfirmed_since: None,
             last_id: first_id,
             // This gives every link time to come up.
             heard_at: vec![replica.now().steady; replica.network().size()],
@@ -97,8 +100,19 @@ impl Net {
         }
         if now >= self.touched_at + TOUCH_INTERVAL {
             self.touched_at = now;
+            self.unconfirmed_since.get_or_insert(now);
             self.queue.request_round(replica);
         }
+    }
+
+    pub fn on_anchored(&mut self, replica: &Replica) {
+        self.unconfirmed_since = None;
+        self.on_synced(replica);
+    }
+
+    pub fn is_anchor_silent(&self, replica: &Replica) -> bool {
+        let is_long_ago = |since| replica.now().steady >= since + SILENCE;
+        replica.safety().wal().is_anchored() && self.unconfirmed_since.is_some_and(is_long_ago)
     }
 
     /// Asks for a round of the anchor, if there is one.

@@ -18,7 +18,7 @@ use std::{collections::BTreeSet, num::NonZeroU16};
 pub struct Defences {
     /// How many entries a second listed gateways may have logged for others, and again everyone else together.
     pub deliveries_per_s: NonZeroU16,
-    /// The peers from which no entry is taken. They still get votes and answers.
+    /// The peers from which no entry is taken, unless we need it to get to vote. They still get votes and answers.
     pub shunned: BTreeSet<ValidatorId>,
 }
 

@@ -16,8 +16,10 @@ use lantern_safety::{Instant, Lodging, NotAdopted, ReportQuestion};
 
 #[derive(Debug, Default)]
 pub(super) struct Peer {
-    /// The lodging that awaits an answer, and its id. One that is sent again keeps that, so a slow answer still counts.
-    lodging: Option<(Lodging, u64)>,
+    /// What it was last asked to lodge.
+    lodging: Lodging,
+    /// The id under which that awaits an answer. One that is sent again keeps it, so a slow answer still counts.
+    awaited: Option<u64>,
     survey_at: Instant,
     /// When the last break was. Peers hang up on a process that is paused, so its first questions are lost with those links.
     break_at: Option<Instant>,
@@ -60,7 +62,7 @@ impl Peer {
     }
 
     pub fn survey_afresh(&mut self, now: Instant) {
-        (self.lodging, self.survey_at, self.break_at) = (None, Instant::ZERO, Some(now));
+        (self.awaited, self.survey_at, self.break_at) = (None, Instant::ZERO, Some(now));
     }
 
     pub fn survey(
@@ -71,13 +73,14 @@ impl Peer {
         lodging: &Lodging,
     ) {
         let now = replica.now().steady;
-        self.lodging.take_if(|(sent, _)| sent != lodging);
+        if self.lodging != *lodging {
+            // A claim's grace begins only when it arrives.
+            (self.lodging, self.awaited, self.survey_at) = (lodging.clone(), None, now);
+        }
         if now >= self.survey_at {
             let since_break = self.break_at.map_or(FIRST_RETRY, |at| now - at);
             self.survey_at = now + since_break.clamp(REPORT_INTERVAL / 10, FIRST_RETRY);
-            let (_, id) = self
-                .lodging
-                .get_or_insert_with(|| (lodging.clone(), net.new_id()));
+            let id = self.awaited.get_or_insert_with(|| net.new_id());
             // A lodging holds our claim only once that is durable.
             net.ask_at_once(replica, peer, *id, lodging.request());
         }
@@ -86,13 +89,13 @@ impl Peer {
     /// Returns the lodging that `survey` answers, if it is awaited.
     pub fn on_survey(&mut self, peer: ValidatorId, id: u64, survey: &Survey) -> Option<Lodging> {
         let is_own = survey.claim.iter().all(|claim| claim.signer == peer);
-        let (lodging, _) = self.lodging.take_if(|(_, asked)| *asked == id && is_own)?;
+        self.awaited.take_if(|asked| *asked == id && is_own)?;
         self.seen = Some((survey.stage, survey.claim.clone()));
         self.is_suspicious = false;
         if survey.stage != LifeStage::Lost {
             self.target.get_or_insert((survey.position, self.survey_at));
         }
-        Some(lodging)
+        Some(self.lodging.clone())
     }
 
     /// Catches up with its feed. Nothing but speed, and the promise to catch up before voting, rests on that.
@@ -102,6 +105,11 @@ impl Peer {
             self.target
                 .take_if(|_| is_beyond_reach(follower, peer, position, since));
         }
+    }
+
+    /// Whether its report has come, and counts once we hold its feed.
+    pub fn has_reported(&self) -> bool {
+        matches!(self.report, Gathering::Following(..))
     }
 
     pub fn on_report(&mut self, replica: &Replica, id: u64, report: Box<LifeReport>) {

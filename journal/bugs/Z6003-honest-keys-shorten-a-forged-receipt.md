@@ -1,0 +1,18 @@
+# Z6003: Honest keys in office sign a short receipt for a transfer that never settled
+
+> 2027-01-10, `6b8a55a2`. Rank 1. **Fixed.**
+
+**Found by** a model that reviewed the design. Another showed it on real processes.
+
+**How it showed.** One retired key and one liar completed a second receipt for a slot, which is [Z4804](Z4804-retired-keys-keep-their-power.md). Three honest validators shortened it, `lantern verify` took the code, and a shop marked its invoice paid.
+
+**The cause.** A share left on the answer `Settled`, which says only that the slot has passed. That is the same thing only while a slot has one receipt.
+
+**The fix.** For a closed committee's receipt, a validator reads the entry that settled the slot from its log, and shares only if the transfer is the same: `serve::on_shorten`. The asker pays for that lookup.
+The permit to vote again would have needed no disk. But a validator has none after a restart, or if it had locked the loser, which is just this case. Deliveries are left alone, or true old receipts would fail.
+
+**The cost.** A true receipt from before a change of keys can be shortened only while a quorum remembers where its slot settled, which is for the latest few million slots. The long receipt still verifies.
+
+**What is left.** A forged receipt for a slot that has not settled does settle, and can then be shortened. That is Z4804.
+
+**The test** is `honest_keys_shorten_only_the_receipt_that_settled`, in `sim/tests/traps/retired.rs`.

@@ -1,0 +1,41 @@
+# Sharing the graces
+
+> 2027-01-10, `6b8a55a2`. **Holds.**
+
+## The problem
+
+`scenarios/every-fault.toml` stalled for good on 0.3.0, in four runs of four. 0.2.0 passed it. A model traced it, as a tester.
+
+Among ten, `r` is 7, and the liar never reports. So at most two honest validators can be out at once. The first recovery should take 10 s, and took 36. Later losses then overlapped it.
+
+| Second of the load | 0.3.0 | With the tester's patch |
+|---|---|---|
+| Validator 3, wiped, claims. It is killed at 22 | 22 | 21 |
+| It claims again | 26 to 31 | 25 |
+| It votes | 54 | 35 |
+| Validator 1, rolled back at 38, votes | Never | 52 to 53 |
+| Validators 2 and 7, lost at 50 and 55, vote | Never | 63 to 64, and 69 |
+
+Three lost stores and a liar are more than `f`, and [no safe rule ends that](../bugs/K10-lost-disk-beside-f-silent.md). The bug was that the network got there. The ledgers of the stalled run agreed, once its stores were restarted by hand.
+Our first guess had been the new count of reports. That was wrong: among ten it is `2f + 1`, as before.
+
+One grace of 8 s was served in turn where it could be shared: after a restart ([Z5400](../bugs/Z5400-a-restart-costs-a-second-grace.md)), by a peer that came back ([Z5401](../bugs/Z5401-a-returning-peer-begins-a-whole-grace.md)),
+with no quorum to protect ([Z5403](../bugs/Z5403-a-grace-while-no-quorum-votes.md)), and after the catching up ([Z5404](../bugs/Z5404-the-grace-follows-the-catching-up.md)).
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Lower `r` | Unsafe |
+| No grace at all just after a voter's return | It failed four traps, in `floors.rs` and `lives.rs` |
+| A newer claim takes the older one's place, and its deadline | Not built. A liar's second claim would have no grace |
+| A shorter grace | Not built. It is `skew_ms + 2 delay_ms`, and a trap demands that a liar stop no batch that took 7 s |
+| Share the graces, in all four ways | Chosen. No rule in `crates/safety` changed, and no format |
+
+We added one thing to the patch: a claim now leaves as soon as it is durable, and not at the next survey, up to 500 ms later.
+
+## What stands in the way of 7 s
+
+0.2.0 recovered in 7.2 s. With the default genesis the grace alone is 8 s, and a voter reports a second after its floor has risen, so that most of its locks have settled. Less than 9 s needs smaller bounds in the genesis, or a liar that can void slow batches.
+
+Graces and gathered reports are still only in memory, so installing a checkpoint drops them.
