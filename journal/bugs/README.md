@@ -962,3 +962,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5404](Z5404-the-grace-follows-the-catching-up.md) | 3 | The grace begins only after the catching up | Fixed |
 | [Z5301](Z5301-a-validator-that-shuns-never-recovers.md) | 2 | A validator that shuns a seat does not come back from a reboot | Fixed |
 | [Z6003](Z6003-honest-keys-shorten-a-forged-receipt.md) | 1 | Honest keys in office sign a short receipt for a transfer that never settled | Fixed |
+| [Z4881](Z4881-no-pruning-while-an-anchor-is-down.md) | 3 | A validator outgrows its disk budget while its anchor is down | Open |
+| [Z5811](Z5811-an-ended-statement-after-a-loss.md) | 1 | After a loss, an ended statement lacks its lines, with status 200 | Fixed |
+| [Z5817](Z5817-a-slow-clock-leaves-a-period-open.md) | 1 | With a clock that is a few seconds slow, an ended statement changes | Fixed |

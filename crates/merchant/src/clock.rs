@@ -69,6 +69,12 @@ impl NetworkClock {
         Millis::try_from(offset.abs()).unwrap_or(Millis::MAX)
     }
 
+    /// Whether the network's clock may have reached `time`, though ours has not.
+    pub fn may_have_reached(&self, time: Millis) -> bool {
+        let doubt = self.error().saturating_add(TOLERANCE.as_millis() as Millis);
+        time <= now().saturating_add(doubt)
+    }
+
     /// This machine's time `now`, or the network's if ours is wrong and ahead. There is none until a gateway has said.
     pub fn checked(&self, now: Millis) -> Option<Millis> {
         let reading = (*self.0.borrow())?;

@@ -58,6 +58,13 @@ pub enum Error {
     /// There is no such record, but a send log has been lost, or may have been.
     #[error("No such {0} is known. It may be one that a restore has lost.")]
     MayBeForgotten(&'static str),
+    /// A statement's period begins or ends between these times, whose lines a loss has dated anew.
+    #[error(
+        "A restore may have lost what was recorded from {} to {}, and the books have recorded it again since. Ask for a \
+         period that neither begins nor ends then, or for `dated=made`.",
+        crate::timestamp(*.0), crate::timestamp(*.1)
+    )]
+    PeriodForgotten(lantern_protocol::Millis, lantern_protocol::Millis),
     /// An idempotency key came back with a different request.
     #[error("This idempotency key was used for a different request.")]
     KeyReused,
@@ -152,6 +159,11 @@ impl Error {
                 409,
                 "may_be_forgotten",
                 "Check the id. If the service once gave it, trust your own books.",
+            ),
+            Self::PeriodForgotten(..) => (
+                409,
+                "may_be_forgotten",
+                "Keep any statement of it that you have, or ask for a longer period.",
             ),
             Self::WrongMethod => (
                 405,

@@ -27,6 +27,9 @@ const NEWEST: [&str; 2] = [
 pub struct Loss {
     /// When it was noticed, and no earlier than any record then. Only older records can have gone back.
     noticed_at: Millis,
+    /// The books lack nothing that was recorded before this time (`periods.rs`).
+    #[serde(default)]
+    whole_until: Millis,
     /// Whether it, or any before it, was certain.
     is_certain: bool,
     /// Whether the books have since been proved to hold every payment.
@@ -52,6 +55,11 @@ impl Loss {
         let cursor = serde_json::to_string(self).expect("a loss is plain JSON");
         let id = NAME.into();
         Ok(sql::put(db, &[HistoryCursor { id, cursor }]).await?)
+    }
+
+    /// The times between which it may have taken lines of a statement. By resuming, the operator says that it has not.
+    pub(super) fn possible_gap(&self) -> Option<(Millis, Millis)> {
+        (self.is_halted && !self.is_elsewhere).then_some((self.whole_until, self.noticed_at))
     }
 
     /// Whether it may have been shown as paid. One that is held already says that this is not known.
@@ -120,8 +128,16 @@ impl Write<'_> {
             noticed_at = noticed_at.max(sql::count(&mut self.db, newest).await? as Millis);
         }
         self.entry.is_loss |= is_new;
+        let whole_until = match earlier.as_ref().filter(|loss| loss.is_halted) {
+            Some(unended) => unended.whole_until,
+            None => self.whole_until().await?,
+        };
+        if is_new && is_certain {
+            self.note_gap(whole_until, noticed_at).await?;
+        }
         let loss = Loss {
             noticed_at,
+            whole_until,
             is_certain: is_certain || was_certain,
             is_reconciled: false,
             is_elsewhere: false,
@@ -129,6 +145,14 @@ impl Write<'_> {
             is_halted: is_new || earlier.is_some_and(|loss| loss.is_halted),
         };
         loss.store(&mut self.db).await
+    }
+
+    /// Has the gap of a possible loss outlast its halt, since the network has shown what the books had forgotten.
+    pub(super) async fn keep_gap(&mut self) -> Result<(), Error> {
+        match Loss::read(&mut self.db).await? {
+            Some(loss) => self.note_gap(loss.whole_until, loss.noticed_at).await,
+            None => Ok(()),
+        }
     }
 
     /// Notes that a log has brought back a record that was made at `time`. The clock that noticed the loss may have

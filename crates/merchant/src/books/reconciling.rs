@@ -361,6 +361,7 @@ impl Books {
             write.date_old_payments().await?;
         }
 
+        write.note_whole(comparison.began).await?;
         let totals = &mut write.totals;
         let is_news = comparison.missing() > totals.missing;
         if is_valid {

@@ -2,11 +2,11 @@
 //! time, and a failure breaks the connection, so a short statement never looks whole.
 
 mod opening;
+mod period;
 
 use super::{Key, Options, Service};
 use crate::{
     Error, Invoice, Merchant, Payout, PayoutKind, Scope,
-    answers::patiently,
     books::PAGE,
     dates::{check_period, parse_offset, parse_time},
     now,
@@ -24,6 +24,7 @@ use jiff::{Timestamp, tz::Offset};
 use lantern_client::format_amount;
 use lantern_protocol::{Address, Millis, Reference};
 use opening::Opening;
+use period::prepare;
 use serde::Deserialize;
 use serde_json::json;
 use std::{
@@ -178,10 +179,7 @@ pub async fn respond(
     check_period(Some(from), Some(until))?;
     let from = Millis::try_from(from).unwrap_or(0);
     merchant.caught_up(true).await?;
-    if let Ok(until) = Millis::try_from(until) {
-        prepare(&merchant, until, dated).await?;
-    }
-    let check_ins = merchant.books.check_ins();
+    let check_ins = prepare(&merchant, from, until, dated).await?;
     let shows_balance = from == 0 || balances;
     let (opening, last) = Opening::of(&merchant, dated, shows_balance).await?;
     if balances {
@@ -223,39 +221,6 @@ pub async fn respond(
     });
     let body = Body::from_stream(stream::iter([Ok(head)]).chain(pages));
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
-}
-
-/// Makes sure that the period which ends at `until` can be given, and if it is `Recorded`, that it will never change.
-async fn prepare(merchant: &Merchant, until: Millis, dated: Dated) -> Result<(), Error> {
-    let has_ended = until <= now();
-    if has_ended && merchant.books.clock.is_wrong() {
-        return Err(Error::ClockWrong);
-    }
-    let is_final = has_ended && matches!(dated, Dated::Recorded);
-    if !is_final {
-        return patiently(|| check_reconciled(merchant, until)).await;
-    }
-    // Only a read tells which of its payments the opening balance held.
-    let totals = merchant.books.totals().await?;
-    if totals.counted_twice < totals.opening_balance {
-        let check = || async {
-            let is_compared = merchant.books.totals().await?.reconciled_at >= Some(until);
-            is_compared.then_some(()).ok_or(Error::CatchingUp)
-        };
-        patiently(check).await?;
-    }
-    patiently(|| merchant.books.close_period(until)).await
-}
-
-/// Refuses a period that has ended until the books have been compared with a quorum since. After an outage they may not
-/// yet hold its last payments. While some are missing, it refuses any period that they may be in.
-async fn check_reconciled(merchant: &Merchant, until: Millis) -> Result<(), Error> {
-    let totals = merchant.books.totals().await?;
-    let is_known = match totals.missing {
-        0 => until > now() || totals.reconciled_at >= Some(until),
-        _ => merchant.books.last_progress().await?.whole_at >= until,
-    };
-    is_known.then_some(()).ok_or(Error::CatchingUp)
 }
 
 /// What was received less what was sent, before `time`, with the payments up to the number `last`.

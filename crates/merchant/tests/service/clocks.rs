@@ -66,7 +66,7 @@ async fn a_webhook_is_delivered_once_the_clock_is_right_again() {
 
 impl Shop {
     /// Restarts it, with each gateway saying that the validators' clocks are so far ahead of its own.
-    async fn restart_with_clocks(&mut self, offsets: [i64; 2]) {
+    pub async fn restart_with_clocks(&mut self, offsets: [i64; 2]) {
         self.stop().await;
         for (gateway, offset) in self.gateways.iter().zip(offsets) {
             gateway.clock_offset.send_replace(offset);

@@ -381,3 +381,50 @@ async fn a_backdated_payment_joins_its_period_by_its_receipts_dates() {
     assert!(given.ends_with(",10.00,\n"), "{given}");
     assert!(eventually(&period).await.ends_with(",15.00,\n"));
 }
+
+/// Z5817. By the network's clock the period has ended, and by this machine's it has not.
+#[tokio::test]
+async fn a_period_that_a_slow_clock_has_yet_to_end_never_changes() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.restart_with_clocks([9_000; 2]).await;
+    let end = now() + 3_000;
+    let given = shop.default_statement_until(end).await;
+    let made_in_time = shop.transfer(NO_REFERENCE, 500);
+    shop.show(&shop.committee.certify(made_in_time, end - 1));
+    shop.once("/v1/account", "received", "1500").await;
+    assert_eq!(shop.default_statement_until(end).await, given);
+
+    shop.restart_with_clocks([3_600_000; 2]).await;
+    shop.says_once("/health", "clock differs").await;
+    let refusal = shop.statement_until(now() + 1_800_000, "recorded").await;
+    assert!(refusal.contains("clock differs"), "{refusal}");
+}
+
+/// Z5811.
+#[tokio::test]
+async fn no_period_is_given_that_begins_or_ends_between_a_backup_and_a_loss() {
+    let mut shop = Shop::funded(1_000).await;
+    let early = now();
+    let kept = shop.default_statement_until(early).await;
+    let backup = shop.back_up().await;
+    shop.pay(NO_REFERENCE, 500);
+    shop.once("/v1/account", "received", "1500").await;
+    let end = now() + 1;
+    shop.default_statement_until(end).await;
+
+    shop.go_back_to(backup).await;
+    shop.lose_outbox();
+    shop.start().await;
+    shop.linger().await;
+    shop.retire_the_absent().await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.once("/v1/account", "received", "1501").await;
+
+    let time = jiff::Timestamp::from_millisecond(end as i64).unwrap();
+    for side in ["until", "from"] {
+        let answer = shop.text(&format!("/v1/statement.csv?{side}={time}")).await;
+        assert!(answer.contains("may_be_forgotten"), "{answer}");
+    }
+    assert_eq!(shop.default_statement_until(early).await, kept);
+    shop.assert_balanced().await;
+}
