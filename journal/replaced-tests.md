@@ -2146,3 +2146,7 @@ Seventeen were planted in `071bd309`, one at a time. **Every test that each name
 |---|---|
 | `a-claim-outlasts-a-pause`, `a-snapshot-signs-a-state` and `anyone-may-repeat-a-ballot`, which are new. The eight for keys that name traps, from `a-committee-never-closes` to `a-retired-keys-cursor-is-replayed` | `scripts/test-planted-bugs` |
 | `snapshots-draw-the-same-lives`, which is new. The other four for keys, from `a-retired-keys-vouch-is-kept` to `a-former-committee-answers-reads`. And `endorsement-not-verified` | The same edits and tests, with only their own crates built |
+
+## Spare columns that a payout now names
+
+With [Z5614](bugs/Z5614-rows-with-no-yes-are-paid.md), three cases in `table/src/tests.rs` that expected a file to be read now expect a refusal, in `tests/spare_columns.rs`: `CT` under `state`, `Amount in EUR` and `fee_cents`. Each is still read with `--ignore-column`. No case that expected a refusal changed.

@@ -19,7 +19,7 @@ pub fn table(bytes: &[u8]) {
             asset: "USD",
         };
         let read = |bytes: &[u8]| {
-            lantern_table::read(bytes, "fuzz.csv".as_ref(), kind, money, |row| {
+            lantern_table::read(bytes, "fuzz.csv".as_ref(), kind, money, &[], |row| {
                 Ok((row.address, row.amount))
             })
             .ok()

@@ -965,3 +965,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4881](Z4881-no-pruning-while-an-anchor-is-down.md) | 3 | A validator outgrows its disk budget while its anchor is down | Open |
 | [Z5811](Z5811-an-ended-statement-after-a-loss.md) | 1 | After a loss, an ended statement lacks its lines, with status 200 | Fixed |
 | [Z5817](Z5817-a-slow-clock-leaves-a-period-open.md) | 1 | With a clock that is a few seconds slow, an ended statement changes | Fixed |
+| [Z5614](Z5614-rows-with-no-yes-are-paid.md) | 1 | A payout pays rows that were not approved | Fixed |
+| [Z5217](Z5217-padded-thousands-are-paid-as-units.md) | 1 | A payout pays `001,250` as 1.25 | Fixed |
+| [Z5604](Z5604-go-accepts-bad-transfers.md) | 1 | The Go verifier accepts transfers and geneses that validators refuse | Fixed |
+| [Z5208](Z5208-go-reads-other-json.md) | 3 | The Go verifier reads other JSON than the rest | Fixed |

@@ -19,3 +19,5 @@ It would not be whole either: `note` must be allowed, and can say `cents`.
 **The cost.** With three spare columns of seven words, a row takes 6.9 to 7.2 µs of processor time to read, against 2.9 to 3.5. Those are three runs each of 200,000 rows, on a busy machine, with only this crate fully optimised. Rows are read on every core.
 
 **The test** is `a_spare_cell_that_changes_what_an_amount_means_is_refused_under_any_heading`, in `table/src/tests.rs`.
+
+**Later,** what was left under unknown headings was ended by [Z5614](Z5614-rows-with-no-yes-are-paid.md), which refuses them.

@@ -22,3 +22,5 @@ So did the titles "Amounts have 2 implied decimals" and "Payroll March (TRY)".
 **What is left.** Words that no list has. No reader can know what free text means, and to refuse all of it [lost before](Z3101-a-spare-cell-changes-the-amount.md). So the guide's check of the total stays.
 
 **Tests.** The last two in `table/src/tests.rs`.
+
+**Later,** what was left under unknown headings was ended by [Z5614](Z5614-rows-with-no-yes-are-paid.md), which refuses them.

@@ -4,12 +4,12 @@ package lanternpay
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,21 +28,37 @@ type Network struct {
 
 // NewNetwork takes a genesis from a source that you trust. Whoever chooses it can forge receipts.
 func NewNetwork(g Genesis) (*Network, error) {
+	if err := g.check(); err != nil {
+		return nil, err
+	}
 	var founders seating
 	for _, v := range g.Validators {
-		if slices.Contains(founders.keys, v.Key) {
-			return nil, errors.New("two validators have one key")
+		if slices.Contains(founders.keys, v.Key) || v.Key.isWeak() {
+			return nil, errors.New("a validator's key is weak, or is another's too")
 		}
 		founders.keys = append(founders.keys, v.Key)
-	}
-	if g.Version != 1 || len(founders.keys) < 4 {
-		return nil, errors.New("it is no genesis of version 1, with four validators or more")
 	}
 	bytes := borsh.Encode(uint8(4), g)
 	asset := len(bytes) - len(g.Asset)
 	n := &Network{Genesis: g, ID: sha256.Sum256(slices.Delete(bytes, asset-4, asset))}
 	n.chain.Store(&chain{0, n.ID, uint32(g.Epoch >> 32), []seating{founders}})
 	return n, nil
+}
+
+var assetName = regexp.MustCompile(`^[0-9A-Za-z]{0,12}$`)
+
+func (g Genesis) check() error {
+	p := g.Parameters
+	switch {
+	case g.Version != 1 || len(g.Validators) < 4 || len(g.Validators) > 1024:
+		return errors.New("it is no genesis of version 1, with 4 to 1,024 validators")
+	case min(p.Skew, p.Delay, p.CheckpointTurn) < 1 || max(p.Skew, p.Delay, p.CheckpointTurn) > 3_600_000,
+		p.ChunkAccounts < 1 || p.ChunkAccounts > 65_536,
+		g.Decimals > 18 || !assetName.MatchString(g.Asset),
+		p.Reserve == 0 && !g.Test:
+		return errors.New("one of its parameters is out of range")
+	}
+	return nil
 }
 
 // Load reads a network folder: its genesis.json, and its rosters.json if it has one.
@@ -72,7 +88,7 @@ func readJSON(path string, into any) error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(text, into); err != nil {
+	if err := parseJSON(text, into); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

@@ -1,15 +1,15 @@
 package lanternpay
 
-import (
-	"encoding/json"
-	"errors"
-)
+import "errors"
+
+// maxRun is the most transfers that one sender has in a batch.
+const maxRun = 4096
 
 // VerifyReceipt takes a receipt as JSON, and returns its transfer if that is final. Check its recipient, amount and
 // reference yourself, and count each ID once.
 func (n *Network) VerifyReceipt(text []byte) (Transfer, error) {
 	var receipt Receipt
-	if err := json.Unmarshal(text, &receipt); err != nil {
+	if err := parseJSON(text, &receipt); err != nil {
 		return Transfer{}, err
 	}
 	proven, err := n.Open(receipt.Bundle())
@@ -46,6 +46,9 @@ func (n *Network) Open(b Bundle) (proven []Proven, err error) {
 		}
 		if i == 0 || in.Run != b.Inclusions[i-1].Run || in.Leaf <= b.Inclusions[i-1].Leaf {
 			running, offset = Hash{}, 0
+		}
+		if offset+len(in.Earlier) >= maxRun {
+			return nil, errors.New("the run is too long")
 		}
 		if (offset > 0 || len(in.Earlier) == 0) && len(in.FirstPath) > 0 {
 			return nil, errors.New("a first path that should be empty")

@@ -27,7 +27,7 @@ type ProvedRoster struct {
 	Roster     Roster
 	Turn       uint64
 	Step       string
-	Committee  uint16
+	Committee  uint16 `json:",omitempty"`
 	Signatures []struct {
 		Signer    uint16
 		Signature Signature
@@ -105,7 +105,7 @@ func (n *Network) Follow(p ProvedRoster) error {
 			continue
 		}
 		hasSat := func(s seating) bool { return slices.Contains(s.keys, d.Member.Key) }
-		if int(d.Seat) >= len(next.keys) || hasSat(next) || slices.ContainsFunc(was.seatings, hasSat) || was.protocol < 2 {
+		if int(d.Seat) >= len(next.keys) || d.Member.Key.isWeak() || hasSat(next) || slices.ContainsFunc(was.seatings, hasSat) || was.protocol < 2 {
 			return errors.New("a key cannot have that seat")
 		}
 		next.keys[d.Seat], changed = d.Member.Key, changed+1

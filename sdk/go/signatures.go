@@ -50,9 +50,10 @@ func (n *Network) SignedAmong(keys []Address, id uint16, s Signature, domain str
 	return true
 }
 
-// ValidTransfer says whether its sender signed it. That does not make it final.
+// ValidTransfer says whether it is well formed, and its sender signed it. That does not make it final.
 func (n *Network) ValidTransfer(t SignedTransfer) bool {
-	return zip215(t.Sender, n.Message("lantern/transfer", t.Transfer), t.Signature)
+	isWellFormed := t.Amount > 0 && t.Sequence < 1<<53 && !t.Sender.isWeak() && !t.Recipient.isWeak()
+	return isWellFormed && zip215(t.Sender, n.Message("lantern/transfer", t.Transfer), t.Signature)
 }
 
 // ValidProof says whether one sender signed both, for one slot.
@@ -88,6 +89,12 @@ func Climb(node Hash, index, leaves uint32, path []Hash) (Hash, bool) {
 		}
 	}
 	return node, len(path) == 0
+}
+
+// isWeak says whether the key has small order, so that anyone can sign for it.
+func (a Address) isWeak() bool {
+	p, err := new(edwards25519.Point).SetBytes(a[:])
+	return err == nil && p.MultByCofactor(p).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
 func zip215(key Address, message []byte, sig Signature) bool {

@@ -40,7 +40,7 @@ type (
 			Transfers, Accounts uint64
 			Manifest            Hash
 		}
-		Asset string // What people call the money. Its bytes have no count before them.
+		Asset string `json:",omitempty"` // What people call the money. Its bytes have no count before them.
 	}
 	Slot struct {
 		Sender   Address `json:"sender"`

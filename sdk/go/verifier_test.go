@@ -19,10 +19,16 @@ type vector struct {
 }
 
 var vectors struct {
-	Genesis     vector
-	Receipts    []vector
-	BadReceipts []vector `json:"bad_receipts"`
-	Committees  struct {
+	Genesis      vector
+	Receipts     []vector
+	BadReceipts  []vector `json:"bad_receipts"`
+	Transfers    []vector
+	BadTransfers []vector `json:"bad_transfers"`
+	Roster       vector
+	BadRosters   []vector          `json:"bad_rosters"`
+	WeakKeys     []lanternpay.Hash `json:"weak_keys"`
+	Spellings    struct{ Receipt, Genesis spellings }
+	Committees   struct {
 		Rosters  json.RawMessage
 		Receipts []vector
 	}

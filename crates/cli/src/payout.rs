@@ -10,7 +10,7 @@ use crate::{
     pay::warn_of_others,
     prose,
     stake::{StakeOptions, agrees, can_ask},
-    table::{self, Kind, Money},
+    table::{self, Kind, Money, TableOptions},
 };
 use anyhow::{Result, ensure};
 use lantern_client::{Error, Fate, Payment, Sent, Wallet, payout_key};
@@ -33,6 +33,8 @@ pub struct Args {
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
+    table: TableOptions,
+    #[command(flatten)]
     repeat: RepeatOptions,
     #[command(flatten)]
     stake: StakeOptions,
@@ -46,7 +48,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let mut began = Instant::now();
     let wallet = args.wallet.open_to_pay(&args.client).await?;
     let network = wallet.client().network().clone();
-    let mut payments = read(&args.file, &wallet, out)?;
+    let mut payments = read(&args.file, &args.table, &wallet, out)?;
     let Some(id) = args.id.as_ref().filter(|_| !args.dry_run) else {
         return rehearse(&wallet, &payments, out).await;
     };
@@ -95,9 +97,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     report(&network, &sent, sent.len() - new, out)
 }
 
-fn read(file: &Path, wallet: &Wallet, out: Output) -> Result<Vec<Payment>> {
+fn read(file: &Path, options: &TableOptions, wallet: &Wallet, out: Output) -> Result<Vec<Payment>> {
     let money = Money::of(wallet.client().network().genesis());
-    table::read(file, Kind::Payments, money, out, |row| {
+    table::read(file, options, Kind::Payments, money, out, |row| {
         ensure!(row.amount > 0, Invalid::ZeroAmount);
         wallet.check_recipient(row.address)?;
         Ok(Payment {

@@ -16,6 +16,11 @@ fn a_spreadsheets_file_is_paid_once_and_only_when_it_is_meant() {
     write(format!("address,amount_cents\n{bob},125\n"));
     net.run("payout wages.csv --id a").fails("never in cents");
 
+    write(format!("address,amount,Freigabe\n{bob},125,\n"));
+    net.run("payout wages.csv --id a").fails("--ignore-column");
+    let waived = net.run("payout wages.csv --dry-run --ignore-column freigabe");
+    assert_eq!(waived.ok()["total"], "12500");
+
     write(format!(
         "Wages\r\nName;Amount;Address\r\nBob;1,25;{bob}\r\nBob;2;{bob}\r\n;;\r\n"
     ));

@@ -47,7 +47,7 @@ pub fn parse_typed_amount(text: &str, decimals: u8) -> Result<u64, AmountError> 
     match text.split_once('.') {
         Some((whole, group))
             if decimals != 3
-                && (whole.len() <= 3 && !whole.starts_with('0'))
+                && (whole != "0" && (whole.len() <= 3 || whole.starts_with('0')))
                 && (group.len() == 3 && group.ends_with('0')) =>
         {
             Err(AmountError::MayBeThousands(whole.into(), group.into()))
@@ -94,7 +94,14 @@ mod tests {
     /// Bug Z4242.
     #[test]
     fn a_typed_point_that_may_mark_thousands_is_refused() {
-        for (text, decimals) in [("1.000", 0), ("1.000", 2), ("12.500", 2), ("100.250", 6)] {
+        for (text, decimals) in [
+            ("1.000", 0),
+            ("1.000", 2),
+            ("12.500", 2),
+            ("100.250", 6),
+            ("012.500", 2),
+            ("0001.250", 2),
+        ] {
             let refusal = parse_typed_amount(text, decimals).unwrap_err();
             assert!(matches!(refusal, AmountError::MayBeThousands(..)), "{text}");
         }

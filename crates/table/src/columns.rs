@@ -1,11 +1,12 @@
 //! Which column holds what. A heading decides it by name. A file with none has the address, the amount and the reference,
-//! in that order. Other columns are ignored, unless that could change what is paid.
+//! in that order. Another column is ignored only if it is understood, or harmless, or the user says so.
 
 pub use super::row::Kind;
 use super::{
     ignored::{Ignored, is_like_a_reference},
     numbers::Money,
     records::{Beginning, cell, cells},
+    role::Role,
     row::Cells,
     units::Words,
     words::{is_like_an_address, mentions_an_address, plain},
@@ -85,7 +86,13 @@ impl Columns {
         }
     }
 
-    pub fn named(names: &[String], kind: Kind, money: Money<'_>) -> Result<Self> {
+    /// `waived` are the headings that the user has said to ignore.
+    pub fn named(
+        names: &[String],
+        kind: Kind,
+        money: Money<'_>,
+        waived: &[String],
+    ) -> Result<Self> {
         let heading_cells = names.len();
         let names = &names[..names
             .iter()
@@ -158,9 +165,22 @@ impl Columns {
             width: names.len(),
             kind,
             ignored: ignored
-                .map(|(index, name)| Ignored::new(index, name, money))
+                .map(|(index, name)| Ignored::new(index, name, money, waived))
                 .collect(),
         })
+    }
+
+    /// Fails if only the user can say whether some column changes what is paid.
+    pub fn check_understood(&self) -> Result<()> {
+        let unknown = self.ignored.iter().filter(|it| it.role == Role::Unknown);
+        let names = Vec::from_iter(unknown.map(|it| format!("{:.80}", format!("{:?}", it.name))));
+        ensure!(
+            names.is_empty(),
+            "these columns are not understood: {:.2000}. If one gives a unit, or says whether a row counts, apply it and delete \
+             it. Name each of the others with --ignore-column",
+            names.join(", ")
+        );
+        Ok(())
     }
 
     /// The cells that are read, once the others are known to be harmless.
@@ -192,7 +212,8 @@ impl Columns {
             amount: cell(record, self.amount),
             reference: (self.reference.map(|index| cell(record, index))).unwrap_or_default(),
         };
-        for column in self.ignored.iter().filter(|it| is_filled(&it.index)) {
+        let is_judged = |it: &&Ignored| is_filled(&it.index) || it.role.needs_a_cell(self.kind);
+        for column in self.ignored.iter().filter(is_judged) {
             let text = cell(record, column.index);
             // Without its reference, a deposit would reach the exchange and not the customer.
             ensure!(

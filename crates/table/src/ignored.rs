@@ -51,13 +51,13 @@ pub struct Ignored {
     pub name: String,
     /// Whether its heading says that it holds numbers.
     pub holds_numbers: bool,
-    role: Role,
+    pub role: Role,
     holds_payers: bool,
 }
 
 impl Ignored {
-    pub fn new(index: usize, name: &str, money: Money<'_>) -> Self {
-        let (lower, plain) = (name.to_lowercase(), plain(name));
+    pub fn new(index: usize, name: &str, money: Money<'_>, waived: &[String]) -> Self {
+        let (lower, heading) = (name.to_lowercase(), plain(name));
         let mut words = lower.rsplit(|letter: char| !letter.is_alphanumeric());
         let last_word = words.find(|word| !word.is_empty()).unwrap_or_default();
         Self {
@@ -69,15 +69,18 @@ impl Ignored {
                     name.strip_suffix(end)
                         .is_some_and(|start| start.ends_with(char::is_lowercase))
                 }),
-            role: Role::of(name, money.asset),
-            holds_payers: PAYER.iter().any(|start| plain.starts_with(start)),
+            role: match waived.iter().any(|it| plain(it) == heading) {
+                true => Role::Waived,
+                false => Role::of(name, money.asset),
+            },
+            holds_payers: PAYER.iter().any(|start| heading.starts_with(start)),
         }
     }
 
     /// Checks `text`, from `row`.
     pub fn check(&self, text: &str, row: &Cells<'_>, kind: Kind, money: Money<'_>) -> Result<()> {
         let column = self.index + 1;
-        (self.role).check(text, column, &row.amount, kind, money.asset)?;
+        (self.role).check(text, column, &row.amount, kind, money)?;
         ensure!(
             !text.contains('\n') || !mentions_an_address(text),
             "a quotation mark in column {column}, on this line or above, is not closed, and hides the rows after it"

@@ -6,6 +6,7 @@
 mod addresses;
 mod columns;
 mod cut;
+mod harmless;
 mod ignored;
 mod numbers;
 mod quotes;
@@ -46,12 +47,13 @@ pub struct Row {
     pub reference: Option<Reference>,
 }
 
-/// Reads every row of `file` through `convert`. Errors call it `path`.
+/// Reads every row of `file` through `convert`. Errors call it `path`. The user has said to ignore the `waived` columns.
 pub fn read<T: Send>(
     file: impl Read,
     path: &Path,
     kind: Kind,
     money: Money<'_>,
+    waived: &[String],
     convert: impl Fn(Row) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
     let name = || path.display().to_string();
@@ -63,16 +65,11 @@ pub fn read<T: Send>(
         title::check(text, money).with_context(|| place(*line))?;
     }
     let columns = match &records.heading {
-        Some((line, names)) => Columns::named(names, kind, money).with_context(|| place(*line))?,
+        Some((line, names)) => {
+            Columns::named(names, kind, money, waived).with_context(|| place(*line))?
+        }
         None => Columns::unnamed(kind),
     };
-    if !columns.ignored.is_empty() {
-        tracing::info!(
-            "{}: these columns are ignored: {:?}",
-            name(),
-            Vec::from_iter(columns.ignored.iter().map(|column| &column.name))
-        );
-    }
 
     let has_commas = records.separator == b',';
     let mut block = Vec::new();
@@ -101,8 +98,19 @@ pub fn read<T: Send>(
         for row in block[..filled].par_iter().map(parse).collect::<Vec<_>>() {
             rows.push(row?);
         }
+        // The first row goes before this, since its own fault would say more.
+        if let Some((line, _)) = &records.heading {
+            columns.check_understood().with_context(|| place(*line))?;
+        }
     }
     ensure!(!rows.is_empty(), "{} has no rows", name());
+    if !columns.ignored.is_empty() {
+        tracing::info!(
+            "{}: these columns are ignored: {:?}",
+            name(),
+            Vec::from_iter(columns.ignored.iter().map(|column| &column.name))
+        );
+    }
     Ok(rows)
 }
 

@@ -42,7 +42,7 @@ impl<'a> Money<'a> {
         let shown = || format!("{:.40}", format!("{text:?}"));
 
         ensure!(
-            !(number.len() > 1 && number.starts_with('0') && !number.contains(MARKS)),
+            !matches!(number.as_bytes(), [b'0', b'0'..=b'9', ..]),
             "{} is padded with zeros, as in bank files that leave the point out; write it like {}",
             shown(),
             self.example()

@@ -1,9 +1,13 @@
 //! What a column that is not read says about its row's amount: its unit, its scale, its direction, or whether it is owed.
+//!
+//! Under a heading that is understood, a cell must be one that is known to change nothing. Free text is searched for what would.
 
 use crate::{
+    harmless::is_harmless,
+    numbers::Money,
     row::Kind,
     units::{Words, is_among},
-    words::{plain, words},
+    words::plain,
 };
 use anyhow::{Result, bail, ensure};
 
@@ -17,13 +21,11 @@ const AMOUNT: &str = "amount amt value sum money payment payout pay transfer bal
 /// A row with one of these states is not to be paid, or has been.
 const NOT_OWED: &str = "cancelled canceled cancel void voided rejected declined reversed revoked duplicate skip skipped \
      hold onhold held blocked exclude excluded donotpay dontpay paid alreadypaid ispaid debit";
-/// So is one with these, where the heading says that they are about the payment.
-const ENDED: &str = "sent done complete completed settled confirmed processed success succeeded refunded deleted stopped";
 const STATE: &str = "status state";
+/// A row is owed in these states.
+const DUE: &str = "approved authorised authorized active due payable ready readytopay topay tobepaid unpaid notpaid notyetpaid";
 /// A row needs a yes under these.
 const OWED: &str = "approved authorised authorized include pay payable";
-/// Before one of those, these say that it is yet to come, as in `to be paid`.
-const NOT_YET: &str = "not un be never";
 /// These make a heading such as `paid` into one for a date.
 const WHEN: &str = "at on date time timestamp";
 /// A heading that ends so holds names, unless it is about a unit. `Pound` and `WEI` are then people.
@@ -31,8 +33,8 @@ const NAME: &str =
     "name surname firstname lastname employee customer beneficiary payee recipient holder";
 /// Under these, `debit` is no direction.
 const INSTRUMENT: &str = "card cardtype accounttype paymentmethod";
-const YES: &str = "yes y true x";
-const NO: &str = "no n false 0 0.00 unpaid";
+const YES: &str = "yes y true t 1 x ✓ ✔ approved authorised authorized";
+const NO: &str = "no n false f 0 0.00 unpaid";
 
 /// What a column's heading makes of its cells.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,18 +42,23 @@ pub enum Role {
     Unit,
     Scale,
     Direction,
-    /// It gives the amount in other money, or says yes if the amount is in that.
-    Foreign,
+    /// It gives the amount again, in cents.
+    Cents,
     /// It asks whether the amount is in other money, as `is_cents` does.
     Flag,
     /// A yes or a date means that the row is not to be paid.
     Veto,
-    /// A no means that.
+    /// Anything but a yes means that.
     Consent,
     State,
     /// It names a person or a kind of card.
     Name,
-    Other,
+    /// It is [harmless](crate::harmless), unless a cell says otherwise.
+    Text,
+    /// Nobody but the user can say what it means.
+    Unknown,
+    /// The user has said that it means nothing.
+    Waived,
 }
 
 impl Role {
@@ -87,13 +94,20 @@ impl Role {
             Self::State
         } else if asks_of_a_unit {
             Self::Flag
+        } else if name == "amountcents" || name == "amountincents" {
+            Self::Cents
+        } else if !is_harmless(&name) {
+            Self::Unknown
         } else if NAME.split(' ').any(|it| name.ends_with(it)) || is_among(&name, INSTRUMENT) {
             Self::Name
-        } else if Words::new(heading, asset).has_unit() {
-            Self::Foreign
         } else {
-            Self::Other
+            Self::Text
         }
+    }
+
+    /// Whether an empty cell is a fault too.
+    pub fn needs_a_cell(self, kind: Kind) -> bool {
+        kind == Kind::Payments && matches!(self, Self::Consent | Self::State)
     }
 
     /// Checks the cell `text` of `column`, in a row whose amount is written `amount`.
@@ -103,11 +117,13 @@ impl Role {
         column: usize,
         amount: &str,
         kind: Kind,
-        asset: &str,
+        money: Money<'_>,
     ) -> Result<()> {
+        let asset = money.asset;
         let word = plain(text);
         let lower = text.to_lowercase();
         let unit = match self {
+            Self::Waived => return Ok(()),
             Self::Unit => (!text.eq_ignore_ascii_case(asset)).then_some(text),
             Self::Name => Words::new(text, asset).unit_in_note(),
             _ => Words::new(text, asset).unit_in_cell(amount),
@@ -120,7 +136,7 @@ impl Role {
         let changes_the_amount = match self {
             Self::Scale => text != "1",
             Self::Direction => !is_among(&lower, "c cr credit + h haben"),
-            Self::Foreign => text == amount || is_among(&lower, YES),
+            Self::Cents => !is_in_cents(text, amount, money),
             Self::Flag => !is_among(&lower, NO),
             _ => false,
         };
@@ -130,24 +146,24 @@ impl Role {
         );
         let is_not_owed = match self {
             Self::Veto => !is_among(&lower, NO),
-            Self::Consent => is_among(&lower, NO),
-            Self::State => is_among(&word, NOT_OWED) || has_ended(&lower),
+            Self::Consent => !is_among(&lower, YES),
+            Self::State => !is_among(&word, DUE),
             Self::Name => word != "debit" && word != "skip" && is_among(&word, NOT_OWED),
             _ => is_among(&word, NOT_OWED),
         };
         ensure!(
             kind == Kind::Balances || !is_not_owed,
-            "{text:.20} in column {column} says that this row is not to be paid; delete the row, or else the column"
+            "{:.30} in column {column} does not say that this row is to be paid; delete the row. If that column has no bearing \
+             on it, name it with --ignore-column",
+            format!("{text:?}")
         );
         Ok(())
     }
 }
 
-/// Whether any word of a `state` says that its payment is made, or is called off.
-fn has_ended(state: &str) -> bool {
-    let words = Vec::from_iter(words(state).filter(|word| !word.is_empty()));
-    (0..words.len()).any(|at| {
-        (is_among(words[at], NOT_OWED) || is_among(words[at], ENDED))
-            && !(words[at.saturating_sub(2)..at].iter()).any(|word| is_among(word, NOT_YET))
-    })
+/// Whether `cents` is a hundred times `amount`. An amount that cannot be read is refused for that.
+fn is_in_cents(cents: &str, amount: &str, money: Money<'_>) -> bool {
+    let whole = 10u128.pow(money.decimals.into());
+    let cents = cents.parse::<u64>().map(|it| u128::from(it) * whole);
+    (money.parse(amount, true).ok()).is_none_or(|units| cents == Ok(u128::from(units) * 100))
 }

@@ -1,3 +1,5 @@
+mod spare_columns;
+
 use super::*;
 use lantern_protocol::SecretKey;
 use rand::{prelude::*, rngs::StdRng};
@@ -20,11 +22,25 @@ fn filled(text: &str) -> String {
 }
 
 fn read_bytes(bytes: &[u8], kind: Kind) -> Result<Vec<Row>, String> {
-    read(bytes, "test.csv".as_ref(), kind, USD, Ok).map_err(|error| format!("{error:#}"))
+    read(bytes, "test.csv".as_ref(), kind, USD, &[], Ok).map_err(|error| format!("{error:#}"))
 }
 
 fn payments(text: &str) -> Result<Vec<Row>, String> {
     read_bytes(filled(text).as_bytes(), Kind::Payments)
+}
+
+/// As with `--ignore-column`.
+fn payments_ignoring(text: &str, heading: &str) -> Result<Vec<Row>, String> {
+    let (text, waived) = (filled(text), [heading.to_owned()]);
+    read(
+        text.as_bytes(),
+        "test.csv".as_ref(),
+        Kind::Payments,
+        USD,
+        &waived,
+        Ok,
+    )
+    .map_err(|error| format!("{error:#}"))
 }
 
 fn clean() -> Vec<Row> {
@@ -461,7 +477,6 @@ fn a_spare_cell_that_changes_what_an_amount_means_is_refused_under_any_heading()
         ("Business unit", "North"),
         ("Pay scale", "B3"),
         ("first", "Penny"),
-        ("state", "CT"),
         ("city", "Thousand Oaks"),
         ("note", "a million thanks"),
         ("note", "Lives in Sterling Heights"),
@@ -471,7 +486,6 @@ fn a_spare_cell_that_changes_what_an_amount_means_is_refused_under_any_heading()
         ("note", "paid in January"),
         ("amount_unit", "USD"),
         ("amount_cents", "125000"),
-        ("Amount in EUR", "1100"),
         ("status", "approved"),
         ("debit/credit", "C"),
         ("paid", "no"),
@@ -547,7 +561,6 @@ fn a_spare_cell_is_judged_by_its_heading_and_all_its_words() {
     }
     for (heading, cell) in [
         ("is_cents", "0"),
-        ("fee_cents", "1"),
         ("status", "to be paid"),
         ("status", "Not yet paid"),
         ("status", "active"),

@@ -4,7 +4,7 @@ use super::{DESCRIPTORS, balances::Balances, descriptor::Descriptor};
 use crate::{
     files::{create_folder, create_json, read_json},
     output::Output,
-    table::Money,
+    table::{Money, TableOptions},
 };
 use anyhow::{Context as _, Result};
 use lantern_client::parse_typed_amount;
@@ -23,6 +23,8 @@ pub struct Args {
     /// The opening balances: rows of address and amount
     #[arg(long, value_name = "CSV")]
     balances: PathBuf,
+    #[command(flatten)]
+    table: TableOptions,
     /// The network folder to make
     #[arg(long, default_value = "network", value_name = "FOLDER")]
     out: PathBuf,
@@ -80,7 +82,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             decimals: args.decimals,
             asset: args.asset.as_deref().unwrap_or_default(),
         };
-        let balances = Balances::read(&args.balances, money, out)?;
+        let balances = Balances::read(&args.balances, &args.table, money, out)?;
         let network = Network::new(Genesis {
             version: Genesis::VERSION,
             name: args.network_name,

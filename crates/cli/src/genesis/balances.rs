@@ -3,7 +3,7 @@
 use crate::{
     files::cannot_write,
     output::Output,
-    table::{self, Kind, Money},
+    table::{self, Kind, Money, TableOptions},
 };
 use anyhow::{Context as _, Result, bail};
 use lantern_protocol::{Account, Address, ChunkWriter, Digest, State};
@@ -18,8 +18,15 @@ pub struct Balances {
 
 impl Balances {
     /// Refuses money that nobody could ever spend.
-    pub fn read(path: &Path, money: Money<'_>, out: Output) -> Result<Self> {
-        let rows = rows(path, money, out)?;
+    pub fn read(
+        path: &Path,
+        options: &TableOptions,
+        money: Money<'_>,
+        out: Output,
+    ) -> Result<Self> {
+        let rows = table::read(path, options, Kind::Balances, money, out, |row| {
+            Ok((row.address, row.amount))
+        })?;
         let checked = check_spendable(&rows).and_then(|()| Self::new(rows));
         checked.with_context(|| path.display().to_string())
     }
@@ -76,12 +83,6 @@ impl Balances {
             .map(|()| state)
             .with_context(|| cannot_write(folder))
     }
-}
-
-fn rows(path: &Path, money: Money<'_>, out: Output) -> Result<Vec<(Address, u64)>> {
-    table::read(path, Kind::Balances, money, out, |row| {
-        Ok((row.address, row.amount))
-    })
 }
 
 /// The addresses that have no key, and are not the stake of an account that is listed too.

@@ -22,6 +22,7 @@ mod receipts;
 mod rosters;
 mod short;
 mod signatures;
+mod spellings;
 mod stakes;
 mod transfers;
 mod vectors;

@@ -113,6 +113,7 @@ fn vectors() -> Value {
         "roster_id": crate::rosters::good().roster.id(),
         "bad_rosters": refused(crate::rosters::bad()),
         "short": crate::short::vectors(),
+        "spellings": crate::spellings::vectors(),
         "wire": { "ask": bytes(&ask), "answer": bytes(&answer) },
         "zip215_input": { "domain": signatures::DOMAIN, "message": hex::encode(signatures::MESSAGE) },
         "zip215": zip215(),
