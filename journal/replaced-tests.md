@@ -2150,3 +2150,7 @@ Seventeen were planted in `071bd309`, one at a time. **Every test that each name
 ## Spare columns that a payout now names
 
 With [Z5614](bugs/Z5614-rows-with-no-yes-are-paid.md), three cases in `table/src/tests.rs` that expected a file to be read now expect a refusal, in `tests/spare_columns.rs`: `CT` under `state`, `Amount in EUR` and `fee_cents`. Each is still read with `--ignore-column`. No case that expected a refusal changed.
+## Founding again, in 0.4.0
+
+`two_stores_and_a_shops_receipt…` asserted that a result is complete beside a vote with no certificate, which is [Z7120](bugs/Z7120-votes-with-no-receipt-are-called-complete.md).
+It now asserts that the result names that very transfer, and is complete once its receipt is added. Its balances are unchanged. The commit is "Count or name every byte when founding again".

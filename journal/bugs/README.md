@@ -969,3 +969,16 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5217](Z5217-padded-thousands-are-paid-as-units.md) | 1 | A payout pays `001,250` as 1.25 | Fixed |
 | [Z5604](Z5604-go-accepts-bad-transfers.md) | 1 | The Go verifier accepts transfers and geneses that validators refuse | Fixed |
 | [Z5208](Z5208-go-reads-other-json.md) | 3 | The Go verifier reads other JSON than the rest | Fixed |
+| [Z6000](Z6000-a-stale-folder-undoes-payments.md) | 1 | Founding again undoes every payment since a change of keys | Fixed |
+| [Z5300](Z5300-two-histories-go-unnoticed.md) | 1 | Founding again picks a history that was given up | Fixed |
+| [Z5307](Z5307-damage-is-called-complete.md) | 1 | Founding again calls a damaged log complete | Fixed |
+| [Z5601](Z5601-files-are-passed-over.md) | 1 | Founding again passes over files with no word | Fixed |
+| [Z5610](Z5610-a-sound-store-has-an-invalid-proof.md) | 3 | Founding again takes a store's approval for an invalid proof | Fixed |
+| [Z6007](Z6007-retired-keys-write-the-next-genesis.md) | 1 | Retired keys write the next genesis, or a proof of reserves | Fixed |
+| [Z5302](Z5302-a-thawed-accounts-stake-is-burnt.md) | 3 | Founding again burns a thawed account's stake | Fixed |
+| [Z7120](Z7120-votes-with-no-receipt-are-called-complete.md) | 1 | Founding again undoes a payment that its stores voted for, and says complete | Fixed |
+| [Z5605](Z5605-the-reserves-list-is-read-a-hundredfold.md) | 1 | The list of a proof of reserves is read a hundredfold | Fixed |
+| [Z5310](Z5310-a-stake-is-said-to-circulate.md) | 3 | A proof of reserves counts a stake as circulating | Fixed |
+| [Z5612](Z5612-spare-cells-are-taken-for-values.md) | 3 | A list's spare cells are taken for a signature or an address | Fixed |
+| [Z5613](Z5613-an-unseen-character-spoils-a-challenge.md) | 3 | An unseen character spoils a challenge | Fixed |
+| [KN19](KN19-an-old-checkpoint-answers-a-new-challenge.md) | 3 | A proof of reserves takes an old checkpoint beside a new challenge | Fixed |

@@ -40,5 +40,5 @@ Stores were then copied from four validators as they ran, with a million wallets
 
 ## What is left
 
-Two histories are noticed only above the checkpoint that it begins from. A smaller checkpoint that is ahead for some sender shows as missing transfers.
+Two histories were noticed only above the checkpoint that it begins from, until [it was made to fail closed](founding-fails-closed.md).
 The safety crate still reads a store in which 0.2.0 has accepted a loss, and the simulator's traps of that stay until the old rules go. The shop's handling of a ledger that goes back stays for the same reason.

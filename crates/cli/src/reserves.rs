@@ -1,5 +1,7 @@
 //! `lantern reserves`: signs an auditor's challenge, writes a dated proof of some accounts' balances, and checks one offline.
 
+mod stakes;
+
 use crate::{
     audit::{self, Fetched},
     files::{cannot_read, cannot_write, read_json},
@@ -9,12 +11,14 @@ use crate::{
     roster::survey::Survey,
 };
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
-use lantern_client::{Branch, Challenge, Listing, OutsideSigner as _, Reserves, ReservesWriter};
+use jiff::{SignedDuration, Timestamp, civil::Date, tz::TimeZone};
+use lantern_client::{Branch, Challenge, Listing, OutsideSigner as _, Reserves};
 use lantern_pkcs11::Hsm;
 use lantern_protocol::{Address, MAX_BATCH, Network, Signature};
 use lantern_table::read_signed_addresses;
 use rayon::prelude::*;
 use serde_json::json;
+use stakes::Spool;
 use std::{
     fs::File,
     io::{BufReader, BufWriter, Write as _},
@@ -22,6 +26,9 @@ use std::{
     path::{Path, PathBuf},
 };
 use tempfile::NamedTempFile;
+
+/// A network makes a checkpoint at least daily, and an auditor may take another day.
+const FRESH: SignedDuration = SignedDuration::from_hours(48);
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -69,6 +76,9 @@ pub struct Verify {
     /// The words that you asked to have signed. Without them, it does not show whose the accounts are
     #[arg(long, value_name = "TEXT")]
     challenge: Option<String>,
+    /// The earliest day whose balances answer your challenge, in UTC [default: the last 48 hours]
+    #[arg(long, value_name = "YYYY-MM-DD", requires = "challenge")]
+    since: Option<Date>,
     /// Also write each account's balance, in the smallest unit, to this new CSV file
     #[arg(long, value_name = "FILE")]
     list: Option<PathBuf>,
@@ -136,27 +146,38 @@ async fn prove(args: &Prove, out: Output) -> Result<()> {
 
     let folder = args.folder.load()?;
     _ = Survey::take(&folder, &args.folder.network).await;
-    let mut writer = None;
-    let write = |fetched: Fetched<'_>| match (fetched, &mut writer) {
+    let (mut spool, beside) = (None, std::path::absolute(&args.out)?.with_file_name(""));
+    let write = |fetched: Fetched<'_>| match (fetched, &mut spool) {
         (Fetched::Manifest(None, _), _) => bail!(
             "the network has made no checkpoint yet, so nothing can be dated. It makes one at least daily. For a new local \
              one, add `--checkpoint-bytes 1`"
         ),
-        (Fetched::Manifest(Some(checkpoint), manifest), writer) => {
-            *writer = Some(ReservesWriter::new(
-                draft(&args.out)?,
+        (Fetched::Manifest(Some(checkpoint), manifest), spool) => {
+            ensure!(
+                !folder
+                    .network
+                    .could_be_forged(checkpoint.claim.lineup.committee),
+                "too many keys have been replaced since the newest checkpoint; try again after the next, which comes within a day"
+            );
+            *spool = Some(Spool::new(
                 checkpoint,
                 manifest,
-                &accounts,
-            )?);
+                tempfile::tempfile_in(&beside)?,
+            ));
             Ok(())
         }
-        (Fetched::Chunk(chunk), writer) => Ok(writer.as_mut().expect("it has begun").add(chunk)?),
+        (Fetched::Chunk(chunk), spool) => {
+            spool.as_mut().expect("it has begun").add(chunk, &accounts)
+        }
     };
     audit::audit_newest(&folder, out, write).await?;
-    keep(writer.expect("it has begun").finish()?, &args.out)?;
+    let proof = spool
+        .expect("it has begun")
+        .prove(accounts, draft(&args.out)?);
+    keep(proof.with_context(|| cannot_write(&args.out))?, &args.out)?;
 
-    let (value, text) = describe(&folder.network, &read(&folder.network, &args.out, out)?);
+    let (reserves, staked) = read(&folder.network, &args.out, out)?;
+    let (value, text) = describe(&folder.network, &reserves, staked);
     out.print(&value, format!("{text}\nWrote {}.", args.out.display()));
     Ok(())
 }
@@ -164,17 +185,18 @@ async fn prove(args: &Prove, out: Output) -> Result<()> {
 fn verify(args: &Verify, out: Output) -> Result<()> {
     let network = args.folder.genesis()?;
     let list = args.list.as_deref().map(draft).transpose()?;
-    let reserves = read(&network, &args.file, out)?;
-    let (mut value, mut text) = describe(&network, &reserves);
+    let (reserves, staked) = read(&network, &args.file, out)?;
+    let (mut value, mut text) = describe(&network, &reserves, staked);
 
     let rows = || reserves.accounts.iter().zip(&reserves.holdings);
     let is_proved = |listing: &Listing| args.challenge.is_some() && listing.1.is_some();
     if let Some(words) = &args.challenge {
-        let challenge = Challenge::new(&network, words);
         let bar = out.progress("checking", reserves.accounts.len() as u64);
+        let challenges = [Challenge::new, Challenge::verbatim].map(|of| of(&network, words));
         let check = |some: &[_]| {
             bar.inc(some.len() as u64);
-            challenge.first_forged(some)
+            let forged = challenges[0].first_forged(some)?;
+            challenges[1].first_forged(some).and(Some(forged))
         };
         if let Some(forged) = reserves.accounts.par_chunks(MAX_BATCH).find_map_any(check) {
             bail!("{forged} did not sign these very words, so control is NOT proved");
@@ -193,7 +215,10 @@ fn verify(args: &Verify, out: Output) -> Result<()> {
     };
 
     if let Some((mut file, path)) = list.zip(args.list.as_ref()) {
-        writeln!(file, "address,balance,spendable,controlled")?;
+        writeln!(
+            file,
+            "address,balance_minor_units,spendable_minor_units,controlled"
+        )?;
         for (listing, it) in rows() {
             writeln!(
                 file,
@@ -214,28 +239,43 @@ fn verify(args: &Verify, out: Output) -> Result<()> {
         unsigned == 0 || args.challenge.is_none(),
         Incomplete(reason)
     );
+
+    // A new signature can be put beside any old checkpoint, from a day when the accounts were fuller.
+    let since = match args.since {
+        Some(day) => TimeZone::UTC.to_timestamp(day.into())?,
+        None => Timestamp::now() - FRESH,
+    };
+    let is_fresh = i128::from(reserves.checkpoint.claim.time) >= since.as_millisecond().into();
+    let reason = format!(
+        "these balances are from before {since:.0}, and the money may have left since. Ask for a new proof, or give the day that you asked about as --since"
+    );
+    ensure!(is_fresh || args.challenge.is_none(), Incomplete(reason));
     Ok(())
 }
 
-fn read(network: &Network, path: &Path, out: Output) -> Result<Reserves> {
+/// The proof at `path`, and apart from that the sum of its accounts' stakes.
+fn read(network: &Network, path: &Path, out: Output) -> Result<(Reserves, u128)> {
     let file = File::open(path).with_context(|| cannot_read(path))?;
     let bar = out.progress("verifying", file.metadata()?.len());
     let (name, path) = (&network.genesis().name, path.display());
-    Reserves::verify(network, BufReader::new(bar.wrap_read(file)))
-        .with_context(|| format!("{path} proves nothing on {name:?}"))
+    let mut reserves = Reserves::verify(network, BufReader::new(bar.wrap_read(file)))
+        .with_context(|| format!("{path} proves nothing on {name:?}"))?;
+    let staked = stakes::take(&mut reserves);
+    Ok((reserves, staked))
 }
 
-fn describe(network: &Network, reserves: &Reserves) -> (serde_json::Value, String) {
+fn describe(network: &Network, reserves: &Reserves, staked: u128) -> (serde_json::Value, String) {
     let (genesis, claim) = (network.genesis(), reserves.checkpoint.claim);
     let total: u128 = reserves.holdings.iter().map(|it| it.balance).sum();
     let spendable: u64 = reserves.holdings.iter().map(|it| it.spendable).sum();
     let (count, elsewhere) = (
         reserves.accounts.len(),
-        u128::from(genesis.supply).saturating_sub(total),
+        u128::from(genesis.supply).saturating_sub(total + staked),
     );
     let value = json!({
         "valid": true, "test": genesis.test, "network": network.id(), "time": claim.time, "transfers": claim.state.transfers,
         "accounts": count, "total": total.to_string(), "spendable": spendable.to_string(), "elsewhere": elsewhere.to_string(),
+        "staked": staked.to_string(),
     });
     let [total, spendable, elsewhere] =
         [total, spendable.into(), elsewhere].map(|it| prose::amount(network, it));
@@ -245,10 +285,13 @@ fn describe(network: &Network, reserves: &Reserves) -> (serde_json::Value, Strin
             genesis.name
         )
     });
+    let stakes =
+        (staked > 0).then(|| format!(" They had also staked {}.", prose::amount(network, staked)));
     let text = format!(
-        "At the checkpoint of {}, these {count} accounts held {total}, and could spend {spendable}.\n\
+        "At the checkpoint of {}, these {count} accounts held {total}, and could spend {spendable}.{}\n\
          All others held {elsewhere}.{}",
         prose::time(claim.time / 1_000),
+        stakes.unwrap_or_default(),
         test.unwrap_or_default(),
     );
     (value, text)

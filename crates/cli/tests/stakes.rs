@@ -2,7 +2,7 @@
 
 mod harness;
 
-use harness::{Net, Outcome, PATIENCE, Process, Server};
+use harness::{Net, Outcome, PATIENCE, Process, Server, eventually};
 use lantern_client::gateway_rank;
 use std::fs;
 
@@ -126,4 +126,38 @@ async fn an_unstaked_payout_carries_on_at_the_next_gateway_when_its_first_is_kil
 
     assert!(payout.wait().unwrap().success());
     assert_eq!(net.balance(bob), 140_000);
+}
+
+/// Z5310 and Z5605.
+#[test]
+fn a_proof_of_reserves_shows_the_stakes_of_all_lanes_apart_and_names_its_lists_unit() {
+    let net = Net::start("--reserve 1 --checkpoint-bytes 1");
+    net.run("stake --depth 32 --yes").ok();
+    net.run("thaw --lost-device").ok();
+    net.run("stake --depth 48 --yes").ok();
+    let (alice, supply) = (net.address("alice"), net.network().genesis().supply);
+    fs::write(net.path("accounts.txt"), alice.to_string()).unwrap();
+    let stakes = [0, 1].map(|lane| net.balance(alice.lane(lane).stake_address()));
+    assert!(stakes.iter().all(|stake| *stake > 0));
+    let staked = stakes[0] + stakes[1];
+    eventually("a checkpoint has both stakes", || {
+        _ = fs::remove_file(net.path("proof"));
+        let mut proved = net.run("reserves prove accounts.txt --out proof").lines;
+        proved
+            .pop()
+            .is_some_and(|it| it["staked"].as_str() == Some(&staked.to_string()))
+    });
+
+    let proved = net.run("reserves verify proof --list list.csv").ok();
+    assert_eq!(proved["accounts"], 1);
+    assert_eq!(proved["total"], (100_000 - staked).to_string());
+    assert_eq!(proved["elsewhere"], (supply - 100_000).to_string());
+
+    for n in 0..4 {
+        let operator = format!("--name op{n} --endpoint host{n}:7400 --key {n}.key --out {n}.json");
+        net.run(&format!("genesis describe --network-name again {operator}"))
+            .ok();
+    }
+    net.run("genesis assemble --network-name again --balances list.csv --reserve 1 --out again 0.json 1.json 2.json 3.json")
+        .fails("never in cents");
 }

@@ -4,12 +4,14 @@
 //! which its accounts lie. Rows are in order of address, so it also shows that no other chunk could hold one of them: each
 //! balance is exact, and all are of one moment. Money that moved between the accounts counts once.
 
+use crate::wallet::is_blank;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Backend, Checkpoint, Claim, Digest, Invalid, MAX_BATCH, Manifest, Network, Signable,
-    Signature, Verify as _, decode_chunk, encode,
+    Address, Backend, Checkpoint, Claim, Digest, Invalid, Lane, MAX_BATCH, Manifest, Network,
+    Signable, Signature, Verify as _, decode_chunk, encode,
 };
 use std::io::{self, Read, Write};
+use unicode_normalization::UnicodeNormalization as _;
 
 /// Nothing else is signed under this domain, so no challenge can be made into a transfer, a link or a vote.
 const DOMAIN: &str = "lantern/control";
@@ -22,8 +24,16 @@ const MAGIC: &[u8] = b"lantern reserves 1\n";
 pub struct Challenge([u8; 64]);
 
 impl Challenge {
-    /// The challenge that has this `text`, on `network`.
+    /// The challenge that has this `text`, on `network`. Texts that look the same are one challenge, whatever their line ends,
+    /// their spacing and the encoding of their accents.
     pub fn new(network: &Network, text: &str) -> Self {
+        let marks = text.chars().filter(|c| c.is_whitespace() || !is_blank(*c));
+        let text = String::from_iter(marks.nfc());
+        Self::verbatim(network, &Vec::from_iter(text.split_whitespace()).join(" "))
+    }
+
+    /// The one that has just these bytes, as release 0.3.0 signed it.
+    pub fn verbatim(network: &Network, text: &str) -> Self {
         let bytes = [network.id().0, Digest::of(&[text.as_bytes()]).0].concat();
         Self(bytes.try_into().expect("it is two hashes"))
     }
@@ -63,6 +73,10 @@ pub enum ReservesError {
     Invalid(#[from] Invalid),
     #[error("it leaves out a part of the ledger in which {0} may lie")]
     LeftOut(Address),
+    #[error(
+        "so many of the keys that signed its checkpoint have been replaced that it could be forged; ask for a new proof"
+    )]
+    Retired,
     #[error(transparent)]
     Io(io::Error),
 }
@@ -157,6 +171,8 @@ pub struct Reserves {
     pub accounts: Vec<Listing>,
     /// What each had.
     pub holdings: Vec<Holding>,
+    /// The lanes that they had.
+    pub lanes: Vec<Lane>,
 }
 
 impl Reserves {
@@ -168,6 +184,9 @@ impl Reserves {
             return Err(ReservesError::Malformed);
         }
         let checkpoint = Checkpoint::deserialize_reader(&mut proof)?.verified(network)?;
+        if network.could_be_forged(checkpoint.claim.lineup.committee) {
+            return Err(ReservesError::Retired);
+        }
         let manifest = Manifest::deserialize_reader(&mut proof)?;
         if Digest::of(&[&encode(&manifest)]) != checkpoint.claim.state.manifest {
             return Err(Invalid::Root.into());
@@ -185,7 +204,7 @@ impl Reserves {
             None => None,
         };
         let mut holdings = vec![Holding::default(); accounts.len()];
-        let (mut last, mut gap) = (LOWEST, None);
+        let (mut last, mut gap, mut lanes) = (LOWEST, None, Vec::new());
         for name in manifest {
             let Some(chunk) = Option::<Vec<u8>>::deserialize_reader(&mut proof)? else {
                 gap = Some(last);
@@ -198,6 +217,7 @@ impl Reserves {
                 check_gap(gap.take(), row.address).map_or(Ok(()), Err)?;
                 last = row.address;
                 if let Ok(index) = accounts.binary_search_by_key(&last, |it| it.0) {
+                    lanes.push(row.lane());
                     holdings[index].balance += u128::from(row.balance);
                     // An account's highest lane comes last.
                     holdings[index].spendable =
@@ -213,6 +233,7 @@ impl Reserves {
             checkpoint: checkpoint.into_inner(),
             accounts,
             holdings,
+            lanes,
         })
     }
 }

@@ -166,6 +166,14 @@ impl Network {
         require(number == self.committee().number(), Invalid::Replaced)
     }
 
+    /// Whether so many keys of the committee with this `number` have been replaced that they and `f` liars are a quorum. Those
+    /// may be in any hands, so no honest validator need have seen what it signed.
+    pub fn could_be_forged(&self, number: u16) -> bool {
+        self.committee_numbered(number).is_ok_and(|signers| {
+            signers.differences(self.committee()).len() + self.faults() >= self.quorum()
+        })
+    }
+
     /// The key of `seat` in the committee with this `number`.
     pub(crate) fn key_in(&self, number: u16, seat: ValidatorId) -> Result<&Address, Invalid> {
         let committee = self.committee_numbered(number)?;

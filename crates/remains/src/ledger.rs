@@ -1,10 +1,10 @@
 //! A checkpoint and the entries on top of it, settled by a validator's own rules.
 
-use crate::{source::Entries, states::States};
-use anyhow::{Result, ensure};
+use crate::{history::History, source::Entries, states::States};
+use anyhow::Result;
 use lantern_protocol::{
-    Account, Address, Digest, Entry, Lane, Network, SecretKey, Slot, State, Transfer, Verify as _,
-    encode,
+    Account, Address, Entry, Header, Invalid, Lane, Network, SecretKey, Slot, State, Transfer,
+    Verify as _,
 };
 use lantern_safety::{
     Hasher, Hints, Permit, Record, Replay, Row, Rows, SHARDS, Safety, Setup, WallTime,
@@ -15,20 +15,16 @@ use std::{
     sync::Arc,
 };
 
-type Fingerprint = [u8; 16];
-
 pub struct Ledger<'a> {
     network: &'a Network,
     replay: Replay,
-    /// The transfer in each slot above the checkpoint.
-    seen: HashMap<Fingerprint, Fingerprint>,
 }
 
 /// What came of some entries.
 #[derive(Default)]
 pub struct Taken {
     pub added: u64,
-    pub refused: u64,
+    pub refused: Vec<Invalid>,
     pub is_any_ours: bool,
 }
 
@@ -47,55 +43,68 @@ impl<'a> Ledger<'a> {
         replay.load_accounts(|load| {
             (manifest.par_iter()).try_for_each(|name| states.chunk(name).map(|rows| load(&rows)))
         })?;
-        Some(Self {
-            network,
-            replay,
-            seen: HashMap::new(),
-        })
+        Some(Self { network, replay })
     }
 
-    /// Verifies and settles `entries`. Every store has much the same ones, so those with no news are passed over first.
-    pub fn take(&mut self, entries: Entries) -> Result<Taken> {
-        let mut taken = Taken::default();
-        let (network, ledger, seen) = (self.network, self.replay.ledger(), &self.seen);
-        let is_known = |transfer: &Transfer| match seen.get(&slot_of(transfer)) {
-            Some(known) => *known == fingerprint(&transfer.id()),
-            None => transfer.sequence < ledger.next(&transfer.lane()),
+    /// Whether it could have come from a ledger that had the `earlier` row.
+    pub fn follows(&self, earlier: &Account) -> bool {
+        let ledger = self.replay.ledger();
+        let has_sent = |row: &Account| {
+            row.next >= earlier.next
+                && row.next.cmp(&earlier.next) == row.debited.cmp(&earlier.debited)
         };
-        let judge = |entry: Option<Entry>| match entry? {
-            entry if entry.transfers().iter().all(is_known) => Some(None),
-            entry => entry.verify(network).ok().map(|()| Some(entry)),
+        (ledger.row(&earlier.lane(), Row::UNKNOWN)).is_some_and(has_sent)
+            && (ledger.get(&earlier.address)).is_some_and(|it| it.credited() >= earlier.credited())
+    }
+
+    /// Whether a certificate for the slot of `transfer` would be news, and could exist.
+    pub fn is_open(&self, transfer: &Transfer, history: &History) -> bool {
+        let (ledger, lane) = (self.replay.ledger(), transfer.lane());
+        transfer.sequence >= ledger.next(&lane)
+            && !ledger.is_spent(&lane)
+            && !history.has_slot(transfer)
+    }
+
+    /// Verifies and settles the `entries` of that `source`. Every store has much the same ones, so those with no news are
+    /// passed over first.
+    pub fn take(
+        &mut self,
+        entries: Entries,
+        source: usize,
+        history: &mut History,
+    ) -> Result<Taken> {
+        let (mut taken, network) = (Taken::default(), self.network);
+        let judge = |entry: Option<Entry>| {
+            let entry = entry.ok_or(Invalid::Encoding)?;
+            let header = header_of(&entry);
+            match entry.transfers().iter().all(|it| history.has(it, &header)) {
+                true => Ok(None),
+                false => entry.verify(network).map(|()| Some(entry)),
+            }
         };
         for judged in entries.into_par_iter().map(judge).collect::<Vec<_>>() {
-            taken.refused += u64::from(judged.is_none());
-            taken.is_any_ours |= judged.is_some();
-            if let Some(Some(entry)) = judged {
-                taken.added += self.settle(entry)?;
+            taken.is_any_ours |= judged.is_ok();
+            match judged {
+                Ok(Some(entry)) => taken.added += self.settle(entry, source, history)?,
+                Ok(None) => {}
+                Err(invalid) => taken.refused.push(invalid),
             }
         }
         Ok(taken)
     }
 
     /// Returns how many of the entry's transfers are new.
-    fn settle(&mut self, entry: Entry) -> Result<u64> {
-        let before = self.seen.len();
+    fn settle(&mut self, entry: Entry, source: usize, history: &mut History) -> Result<u64> {
+        let (header, mut added) = (header_of(&entry), 0);
         for leaf in entry.certified(self.network).into_iter().flatten() {
             let transfer = &entry.transfers()[leaf];
-            let (slot, id) = (slot_of(transfer), fingerprint(&transfer.id()));
-            if transfer.sequence >= self.replay.ledger().next(&transfer.lane()) {
-                self.seen.entry(slot).or_insert(id);
-            }
-            ensure!(
-                self.seen.get(&slot).is_none_or(|known| *known == id),
-                "two transfers are certified for sequence {} of {}, so the sources hold two histories; leave one out",
-                transfer.sequence,
-                transfer.sender
-            );
+            let is_settled = transfer.sequence < self.replay.ledger().next(&transfer.lane());
+            added += u64::from(history.add(transfer, &header, is_settled, source)?);
         }
         let record = Record::Learnt(Arc::new(entry));
         let replayed = self.replay.record(record, |_| None, &mut NoHints);
         replayed.expect("a whole entry needs no other record");
-        Ok((self.seen.len() - before) as u64)
+        Ok(added)
     }
 
     /// Adds up each owner's rows. `signed` are rows of other checkpoints, which show what is missing.
@@ -114,19 +123,21 @@ impl<'a> Ledger<'a> {
             }
         }
         let beyond = (furthest.iter()).map(|(lane, next)| next - ledger.next(lane));
-        let missing = beyond.sum::<u64>() - parked.len() as u64;
+        let missing = beyond.fold(0, u64::saturating_add) - parked.len() as u64;
 
-        let rows = (0..SHARDS).flat_map(|shard| ledger.shard(shard));
-        let mut balances = Vec::from_iter(rows.map(|row| (row.address, row.balance)));
+        let rows = || (0..SHARDS).flat_map(|shard| ledger.shard(shard));
+        let mut balances = Vec::from_iter(rows().map(|row| (row.address, row.balance)));
         balances.extend(parked.iter().map(|it| (it.recipient, 0)));
-        balances.par_sort_unstable();
-        balances.dedup_by(|(address, more), (owner, sum)| {
-            *sum += if address == owner { *more } else { 0 };
-            address == owner
-        });
+        add_up(&mut balances);
 
+        let lanes = rows().map(Account::lane);
+        let stakes = first_stakes(lanes.chain(parked.iter().map(Transfer::lane)));
         let waited = parked.len();
         let unfunded = pay_over_gaps(&mut balances, parked);
+        for (address, _) in &mut balances {
+            *address = *stakes.get(address).unwrap_or(address);
+        }
+        add_up(&mut balances);
         Ended {
             balances,
             transfers: ledger.transfers() + (waited - unfunded.len()) as u64,
@@ -134,6 +145,21 @@ impl<'a> Ledger<'a> {
             unfunded,
         }
     }
+}
+
+/// Leaves one row for each address, in order.
+fn add_up(balances: &mut Vec<(Address, u64)>) {
+    balances.par_sort_unstable();
+    balances.dedup_by(|(address, more), (owner, sum)| {
+        *sum += if address == owner { *more } else { 0 };
+        address == owner
+    });
+}
+
+/// For the stake of each of `lanes` but the first: that of its owner's first, in which every account begins again.
+fn first_stakes(lanes: impl Iterator<Item = Lane>) -> HashMap<Address, Address> {
+    let later = lanes.filter(|lane| lane.number > 0);
+    (later.map(|lane| (lane.stake_address(), lane.owner.stake_address()))).collect()
 }
 
 /// The transfers that wait for a predecessor or a credit, in order of slot.
@@ -184,12 +210,11 @@ fn keyless(network: &Network) -> Setup {
     }
 }
 
-fn slot_of(transfer: &Transfer) -> Fingerprint {
-    fingerprint(&Digest::of(&[&encode(&transfer.slot())]))
-}
-
-fn fingerprint(hash: &Digest) -> Fingerprint {
-    *hash.0.first_chunk().expect("a hash has 32 bytes")
+fn header_of(entry: &Entry) -> Header {
+    match entry {
+        Entry::Batch(_, certificate) => certificate.header,
+        Entry::Receipt(run) => run.receipt().certificate.header,
+    }
 }
 
 struct NoHints;

@@ -1,16 +1,24 @@
 //! One file or folder that an operator has named, and the unverified things in it.
+//!
+//! No file is passed over for its name. Whatever is no part of a store or a vault is read as receipts, or is named as unread.
 
-use anyhow::{Context as _, Result, ensure};
+use crate::{
+    logs::{Base, Log},
+    unread::UnreadList,
+};
+use anyhow::{Result, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use lantern_protocol::{Checkpoint, Digest, Entry, MAX_RUN, Network, Receipt, Verify as _, decode};
+use lantern_protocol::{
+    Checkpoint, Digest, Entry, Manifest, ProvedRoster, Receipt, api::RosterList, decode,
+    decode_chunk,
+};
 use lantern_store::{LogRemains, snapshot_in};
-use lantern_validator_rules::{Disk, LogIndex, Snapshot, read_entry};
+use lantern_validator_rules::Snapshot;
 use lantern_vault::Parcel;
-use rayon::prelude::*;
+use serde::Deserialize as _;
 use serde_json::Value;
 use std::{
-    cell::Cell,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, BufReader, Read as _},
     path::{Path, PathBuf},
@@ -18,94 +26,172 @@ use std::{
 use walkdir::WalkDir;
 
 /// How many records are decoded, and then verified, side by side.
-const BLOCK: usize = 512;
+pub const BLOCK: usize = 512;
+
+/// The files in a store's folder, or its log's, that hold no proof of a payment. Each may have a draft.
+const NOTES: [&str; 11] = [
+    "anchors",
+    "approved-roster.json",
+    "archive",
+    "base",
+    "bookmark",
+    "copied-to",
+    "home",
+    "label",
+    "not-an-archive",
+    "private",
+    "watermark",
+];
 
 /// Entries, with nothing in place of each that is malformed.
 pub type Entries = Vec<Option<Entry>>;
 
 #[derive(Default)]
 pub struct Source {
-    checkpoints: Vec<Checkpoint>,
-    /// Files that are named by a hash, which may not be theirs.
-    pub blobs: Vec<(Digest, PathBuf)>,
-    logs: BTreeSet<PathBuf>,
+    pub path: PathBuf,
+    pub checkpoints: Vec<(PathBuf, Checkpoint)>,
+    pub rosters: Vec<(PathBuf, ProvedRoster)>,
+    /// For each folder that has a whole `base` or spare.
+    bases: BTreeMap<PathBuf, Base>,
+    pub logs: Vec<Log>,
     parcels: Vec<PathBuf>,
-    receipts: Vec<PathBuf>,
+    /// Blobs, notes, receipts and all else.
+    others: Vec<PathBuf>,
 }
 
 impl Source {
-    /// Sorts the files at `path`, at any depth. So it finds what a damaged store has set aside.
-    pub fn find(path: &Path) -> Result<Self> {
-        let mut source = Self::default();
-        for file in WalkDir::new(path).sort_by_file_name() {
-            let file = file?;
-            if file.file_type().is_file() {
-                let is_named = file.depth() == 0;
-                source.add(file.into_path(), is_named)?;
+    /// Sorts the files at `path`, at any depth and through links. So it finds what a damaged store has set aside.
+    pub fn find(path: &Path, unread: &mut UnreadList) -> Result<Self> {
+        let mut source = Self {
+            path: path.to_owned(),
+            ..Self::default()
+        };
+        let (mut logs, mut is_empty) = (BTreeSet::new(), true);
+        for file in WalkDir::new(path).follow_links(true).sort_by_file_name() {
+            match file {
+                Err(error) if error.depth() == 0 => return Err(error.into()),
+                Err(error) => unread.add(error.path().unwrap_or(path), &error),
+                Ok(file) if file.file_type().is_dir() => continue,
+                Ok(file) if !file.file_type().is_file() => unread.add(file.path(), "it is no file"),
+                Ok(file) if LogRemains::is_segment(&file.file_name().to_string_lossy()) => {
+                    logs.insert(file.path().with_file_name("."));
+                }
+                Ok(file) => {
+                    (source.add(file.path())).unwrap_or_else(|it| unread.add(file.path(), it))
+                }
             }
+            is_empty = false;
         }
-        let files = source.logs.len() + source.parcels.len() + source.receipts.len();
-        ensure!(
-            files + source.blobs.len() + source.checkpoints.len() > 0,
-            "there is no store, vault or receipt here"
-        );
+        ensure!(!is_empty, "there is no store, vault or receipt here");
+
+        let stores = BTreeSet::from_iter(logs.iter().map(|log| folder_of(log)));
+        for store in source
+            .bases
+            .keys()
+            .filter(|it| !stores.contains(it.as_path()))
+        {
+            unread.add(store, "this store's log is gone");
+        }
+        for folder in logs {
+            let base = source.bases.get(folder_of(&folder)).copied();
+            let roster = |proved| source.rosters.push((folder.clone(), proved));
+            let log = Log::scan(folder.clone(), base, roster, unread)?;
+            source.logs.push(log);
+        }
         Ok(source)
     }
 
-    fn add(&mut self, path: PathBuf, is_named: bool) -> io::Result<()> {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if let Some(bytes) = snapshot_in(&path) {
-            let snapshot = decode::<Snapshot>(&bytes).ok();
-            self.checkpoints.extend(snapshot.map(|it| it.checkpoint));
-        } else if let Ok(hash) = name.parse() {
-            self.blobs.push((hash, path));
-        } else if LogRemains::is_segment(&name) {
-            self.logs.insert(path.with_file_name("."));
-        } else if is_a_parcel(&path)? {
-            self.parcels.push(path);
-        } else if is_named || name.to_lowercase().contains(".json") {
-            self.receipts.push(path);
+    fn add(&mut self, path: &Path) -> Result<()> {
+        if let Some(Ok(bytes)) = snapshot_in(path) {
+            // It is empty until the first checkpoint.
+            let snapshot = (!bytes.is_empty()).then(|| decode::<Snapshot>(&bytes));
+            let base = snapshot.transpose()?.map_or(Base::default(), |snapshot| {
+                let transfers = snapshot.checkpoint.claim.state.transfers;
+                let covered = snapshot.covered;
+                self.checkpoints.push((path.into(), snapshot.checkpoint));
+                Base { covered, transfers }
+            });
+            let latest = self.bases.entry(folder_of(path).into()).or_default();
+            *latest = base.max(*latest);
+        } else if is_a_parcel(path)? {
+            self.parcels.push(path.into());
+        } else if let Some(list) = rosters_in(path) {
+            (self.rosters).extend(list.rosters.into_iter().map(|it| (path.into(), it)));
+        } else {
+            self.others.push(path.into());
         }
         Ok(())
     }
 
-    /// Its checkpoints that a quorum signed.
-    pub fn checkpoints(&self, network: &Network) -> impl Iterator<Item = &Checkpoint> {
-        (self.checkpoints.iter()).filter(|checkpoint| checkpoint.verify(network).is_ok())
+    /// Its files that are named by a hash, which may not be theirs.
+    pub fn blobs(&self) -> impl Iterator<Item = (Digest, &Path)> {
+        (self.others.iter()).filter_map(|path| Some((hash_naming(path)?, path.as_path())))
     }
 
-    /// Gives `each` all its entries, some at a time.
-    pub fn entries(&self, mut each: impl FnMut(Entries) -> Result<()>) -> Result<()> {
-        let logs = self.logs.iter().map(|folder| LogRemains::scan(folder));
-        let logs = logs.collect::<Result<Vec<_>, _>>()?;
-        for log in &logs {
-            for indexes in Vec::from_iter(log.indexes()).chunks(BLOCK) {
-                let read = |&index: &u64| {
-                    let reads = Cell::new(0);
-                    let logs = &logs[..];
-                    // An entry whose batch was pruned is below a checkpoint, and is no fault.
-                    read_entry(&Records { log, logs, reads }, LogIndex(index)).ok()?
-                };
-                each(indexes.par_iter().filter_map(read).map(Some).collect())?;
-            }
+    /// Gives `each` all its entries, some at a time, with the file that they are in. A blob that `is_of_a_checkpoint` is
+    /// accounted for with that.
+    pub fn entries(
+        &self,
+        is_of_a_checkpoint: impl Fn(&Digest) -> bool,
+        unread: &mut UnreadList,
+        mut each: impl FnMut(&Path, Entries, &mut UnreadList) -> Result<()>,
+    ) -> Result<()> {
+        for log in &self.logs {
+            log.entries(&self.logs, |entries| each(&log.folder, entries, unread))?;
         }
         for path in &self.parcels {
-            let parcel = Parcel::from_bytes(fs::read(path)?);
+            let bytes = fs::read(path).inspect_err(|error| unread.add(path, error));
+            let parcel = bytes.map(Parcel::from_bytes).unwrap_or_default();
             let mut splices = Vec::new();
-            each(parcel.entries(&mut splices).map(Result::ok).collect())?;
+            let whole = parcel.entries(&mut splices).map(Result::ok).collect();
+            each(path, whole, unread)?;
             for splice in splices {
-                each(vec![splice.entry_beside(path)])?;
+                each(path, vec![splice.entry_beside(path)], unread)?;
             }
         }
-        for path in &self.receipts {
-            let entries = receipts(path).with_context(|| {
-                let name = path.display();
-                format!("{name} does not hold receipts as JSON; if it is a backup, unpack it")
-            })?;
-            each(entries)?;
+        for path in &self.others {
+            if hash_naming(path).is_some_and(|name| is_of_a_checkpoint(&name)) {
+                continue;
+            }
+            let mut entries = Vec::new();
+            let outcome = read_receipts(path, &mut entries);
+            if entries.iter().any(Option::is_some) {
+                outcome.unwrap_or_else(|it| unread.add(path, format!("its end is damaged: {it}")));
+                each(path, entries, unread)?;
+            } else if (outcome.is_err() || !entries.is_empty()) && !self.is_a_stores_own(path) {
+                let why = "does not hold receipts as JSON; if it is a backup, unpack it";
+                ensure!(*path != self.path, "it {why}");
+                unread.add(
+                    path,
+                    format!("it is no whole part of a store or a vault, and {why}"),
+                );
+            }
         }
         Ok(())
     }
+
+    /// Whether the file at `path` is a store's note, or part of a state that no quorum is known to have signed.
+    fn is_a_stores_own(&self, path: &Path) -> bool {
+        if let Some(name) = hash_naming(path) {
+            return fs::read(path).is_ok_and(|bytes| {
+                Digest::of(&[&bytes]) == name
+                    && (decode_chunk(&bytes).is_ok() || decode::<Manifest>(&bytes).is_ok())
+            });
+        }
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let draft_of = name.strip_suffix(".draft");
+        let is_a_blobs_draft = draft_of.is_some_and(|number| number.parse::<u64>().is_ok());
+        let is_in_a_store = (path.ancestors().take(3)).any(|it| self.bases.contains_key(it));
+        is_in_a_store && (is_a_blobs_draft || NOTES.contains(&draft_of.unwrap_or(&name)))
+    }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+fn hash_naming(path: &Path) -> Option<Digest> {
+    path.file_name()?.to_str()?.parse().ok()
 }
 
 fn is_a_parcel(path: &Path) -> io::Result<bool> {
@@ -114,13 +200,27 @@ fn is_a_parcel(path: &Path) -> io::Result<bool> {
     Ok(Parcel::begins(&start))
 }
 
-/// The receipts in a file of JSON: one, a list, or several in a row.
-fn receipts(path: &Path) -> Result<Entries> {
+/// Each value of JSON in the file at `path`.
+fn values(path: &Path) -> io::Result<impl Iterator<Item = serde_json::Result<Value>>> {
     let text = DecodeReaderBytesBuilder::new()
         .strip_bom(true)
         .build(File::open(path)?);
-    let mut entries = Vec::new();
-    for value in serde_json::Deserializer::from_reader(BufReader::new(text)).into_iter() {
+    Ok(serde_json::Deserializer::from_reader(BufReader::new(text)).into_iter())
+}
+
+/// What the file at `path` holds, if that is just what a `rosters.json` does.
+fn rosters_in(path: &Path) -> Option<RosterList> {
+    let mut values = values(path).ok()?;
+    let first = values.next()?.ok()?;
+    let is_all = first.as_object()?.keys().eq(["rosters"]) && values.next().is_none();
+    RosterList::deserialize(first).ok().filter(|_| is_all)
+}
+
+/// Adds to `entries` the receipts in a file of JSON, as far as it is whole: one, a list, or several in a row.
+fn read_receipts(path: &Path, entries: &mut Entries) -> Result<()> {
+    let mut values = values(path)?.peekable();
+    ensure!(values.peek().is_some(), "it is empty");
+    for value in values {
         let values = match value? {
             Value::Array(values) => values,
             value => vec![value],
@@ -128,38 +228,5 @@ fn receipts(path: &Path) -> Result<Entries> {
         let parse = |value| serde_json::from_value::<Receipt>(value).ok();
         entries.extend(values.into_iter().map(|it| parse(it).map(Entry::from)));
     }
-    Ok(entries)
-}
-
-/// The records that one entry of `log` is read from. What was set aside may refer to what was kept, in another of the `logs`.
-struct Records<'a> {
-    log: &'a LogRemains,
-    logs: &'a [LogRemains],
-    /// A forged log could chain its records without end.
-    reads: Cell<usize>,
-}
-
-impl Disk for Records<'_> {
-    fn first(&self) -> u64 {
-        0
-    }
-
-    fn record(&self, index: u64) -> Option<Vec<u8>> {
-        if self.reads.replace(self.reads.get() + 1) > MAX_RUN {
-            return None;
-        }
-        (std::iter::once(self.log).chain(self.logs)).find_map(|log| log.record(index))
-    }
-
-    fn blob(&self, _: &Digest) -> Option<Vec<u8>> {
-        None
-    }
-
-    fn put_blob(&self, _: &Digest, _: &[u8]) {}
-
-    fn sync_blobs(&self) {}
-
-    fn retain_blobs(&self, _: &[Digest]) {}
-
-    fn set_snapshot(&self, _: &Snapshot) {}
+    Ok(())
 }

@@ -30,9 +30,7 @@ pub fn read_signed_addresses(file: impl Read) -> Result<Vec<(Address, Option<Sig
         ensure!(!address.is_weak(), Invalid::WeakKey);
         let mut found = None;
         for cell in cells(record) {
-            // A hash has half as many digits, and may be in any sheet.
-            let is_one = |it: &&str| it.len() > size_of::<Signature>();
-            for word in words(&cell).filter(is_one) {
+            for word in words(&cell).filter(|word| is_like_a_signature(word)) {
                 ensure!(found.is_none(), "it has more than one signature");
                 let signature = word.to_ascii_lowercase().parse();
                 found = Some(signature.ok().context("its signature is damaged")?);
@@ -40,6 +38,11 @@ pub fn read_signed_addresses(file: impl Read) -> Result<Vec<(Address, Option<Sig
         }
         Ok((address, found))
     })
+}
+
+/// Whether `word` is nearer to a signature than to a hash or a token, which may be in any sheet.
+fn is_like_a_signature(word: &str) -> bool {
+    word.bytes().filter(u8::is_ascii_hexdigit).count() > size_of::<Signature>() * 3 / 2
 }
 
 fn read<T>(
@@ -97,9 +100,14 @@ fn addresses<T>(
 
 /// A record's address, and its column.
 fn address_in(record: &ByteRecord) -> Result<Option<(usize, Address)>> {
+    // Beside a whole address, a short word such as `LP1042` is only a customer's code.
+    let is_one = match cells(record).any(|cell| mentions_an_address(&cell)) {
+        true => is_a_whole_address,
+        false => is_like_an_address,
+    };
     let mut found = None;
     for (column, cell) in cells(record).enumerate() {
-        for word in words(&cell).filter(|word| is_like_an_address(word)) {
+        for word in words(&cell).filter(|word| is_one(word)) {
             ensure!(found.is_none(), "it has more than one address");
             found = Some((column, word.parse()?));
         }
@@ -183,6 +191,22 @@ mod tests {
             let error = read_signed_addresses(format!("{a}\n{b},{end}").as_bytes());
             assert_eq!(error.unwrap_err().to_string(), "line 2");
         }
+    }
+
+    /// Bug Z5612.
+    #[test]
+    fn a_spare_cell_that_only_resembles_an_address_or_a_signature_is_ignored() {
+        let a = lantern_protocol::SecretKey::from_seed(&[1; 32]).address();
+        for cell in [
+            &format!("0x{}", "7c".repeat(32)),
+            "LP1042",
+            &"Zq9".repeat(40),
+        ] {
+            for file in [format!("{a},{cell}\n"), format!("{cell};{a}\n")] {
+                assert_eq!(read_signed_addresses(file.as_bytes()).unwrap(), [(a, None)]);
+            }
+        }
+        assert!(read_addresses(format!("lp1042\n{a}").as_bytes()).is_err());
     }
 
     /// Bug Y12.

@@ -11,7 +11,7 @@ use anyhow::{Context as _, Result, ensure};
 use lantern_client::format_amount;
 use lantern_net::NetworkFolder;
 use lantern_protocol::{Address, Network};
-use lantern_remains::Remains;
+use lantern_remains::{Remains, Unread};
 use serde_json::json;
 use std::{
     io::{self, BufWriter, Write as _},
@@ -55,7 +55,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         &json!({ "file": args.out, "accounts": remains.balances.len(), "unspendable": burnt.to_string(), "complete": is_whole, "found": remains }),
         describe(&network, &remains, burnt, &args.out),
     );
-    let reason = "some payments are missing, so look for more stores, backups and receipts";
+    let reason = "payments may be missing or forged, so mend or leave out what is named, and look for more stores, backups and receipts";
     ensure!(is_whole, Incomplete(reason.into()));
     Ok(())
 }
@@ -75,7 +75,7 @@ fn write(path: &Path, balances: &[(Address, u64)], decimals: u8) -> io::Result<(
 fn describe(network: &Network, remains: &Remains, burnt: u64, file: &Path) -> String {
     let amount = |units| prose::amount(network, units);
     let mut lines = vec![format!(
-        "The largest whole checkpoint has {} transfers.",
+        "The newest whole checkpoint has {} transfers.",
         remains.checkpoint
     )];
     for source in &remains.sources {
@@ -84,6 +84,9 @@ fn describe(network: &Network, remains: &Remains, burnt: u64, file: &Path) -> St
             0 => format!("  {path} adds {added}."),
             refused => format!("  {path} adds {added}, and {refused} of its proofs are invalid."),
         });
+    }
+    for Unread { path, why } in &remains.unread {
+        lines.push(format!("In doubt: {path:?}: {why}."));
     }
     if let Some(transfers) = remains.lost_checkpoint {
         lines.push(format!(
@@ -96,13 +99,17 @@ fn describe(network: &Network, remains: &Remains, burnt: u64, file: &Path) -> St
             remains.missing
         ));
     }
-    for transfer in &remains.unfunded {
-        lines.push(format!(
-            "Not paid, since its funding is missing: {} from {} to {}.",
-            amount(transfer.amount),
-            transfer.sender,
-            transfer.recipient
-        ));
+    for (transfers, why) in [
+        (&remains.unfunded, "its funding is missing"),
+        (
+            &remains.unfinished,
+            "it has votes, and no source has its receipt",
+        ),
+    ] {
+        lines.extend(transfers.iter().map(|it| {
+            let (amount, from, to) = (amount(it.amount), it.sender, it.recipient);
+            format!("Not paid, since {why}: {amount} from {from} to {to}.")
+        }));
     }
     if burnt > 0 {
         let burnt = amount(burnt);

@@ -107,7 +107,12 @@ async fn two_stores_and_a_shops_receipt_found_a_network_that_has_every_payment()
     );
 
     let merged = merge(&cluster, "store ../1/store shop.json");
-    assert!(merged.is_whole());
+    // Z7120. Nothing here shows that the lost stores did not vote for it too.
+    let voted = receipt(&cluster, 9, 0, address(0), 1);
+    let unfinished = &merged.said["found"]["unfinished"];
+    assert!(!merged.is_whole() && *unfinished == serde_json::json!([voted.transfer()]));
+    save(&cluster, "voted.json", &[voted]);
+    assert!(merge(&cluster, "store ../1/store shop.json voted.json").is_whole());
     assert!(merged.said["found"]["checkpoint"].as_u64() >= Some(checkpoint));
     assert_eq!(merged.transfers(), paid + 4);
     let expected = [

@@ -123,3 +123,62 @@ fn a_challenge_is_good_for_its_own_words_alone_and_is_never_a_transfer() {
     let long = Challenge::new(&network, &"x".repeat(999)).signable();
     assert_eq!((ours.len(), long.to_bytes().len()), (80, 80));
 }
+
+/// Z5613.
+#[test]
+fn words_that_look_the_same_are_one_challenge() {
+    let network = Fake::new().network;
+    let bytes = |text| Challenge::new(&network, text).signable().to_bytes();
+    for text in [
+        "Caf\u{e9} 1\r",
+        "\u{feff}Cafe\u{301}\u{a0}1",
+        " Caf\u{200b}\u{e9}\r\n1",
+    ] {
+        assert_eq!(bytes(text), bytes("Caf\u{e9} 1"));
+    }
+    let plain = Challenge::verbatim(&network, "Caf\u{e9} 1");
+    assert_eq!(plain.signable().to_bytes(), bytes("Caf\u{e9} 1"));
+    assert_ne!(bytes("Caf\u{e9} 1"), bytes("Caf\u{e9}1"));
+}
+
+/// Z6007. With one key replaced, an honest validator has still signed.
+#[test]
+fn a_proof_that_retired_keys_could_have_forged_shows_nothing() {
+    let fake = Fake::new();
+    let (proof, network) = (prove(&fake, &[listing(12)]), fake.network.at_genesis());
+    let open = |seats: &[u16]| {
+        let mut rosters = Rosters::clone(&network.rosters());
+        let previous = rosters.id();
+        let taking = |&seat: &u16| {
+            Descriptor::taking(
+                seat,
+                "new",
+                &network,
+                &key(50 + seat as u8),
+                previous,
+                "host:1",
+            )
+            .unwrap()
+        };
+        let roster = Roster {
+            number: rosters.number() + 1,
+            previous,
+            protocol: Protocol::LINEUPS,
+            descriptors: seats.iter().map(taking).collect(),
+        };
+        assert!(rosters.learn(ProvedRoster {
+            roster,
+            turn: 0,
+            step: Step::Open,
+            signatures: Vec::new(),
+            lineup: LineupId::of_committee(rosters.committee().number()),
+        }));
+        network.follow(&rosters);
+    };
+    open(&[]);
+    open(&[0]);
+    assert!(Reserves::verify(&network, &proof[..]).is_ok());
+    open(&[1]);
+    let verdict = Reserves::verify(&network, &proof[..]);
+    assert!(matches!(verdict, Err(ReservesError::Retired)));
+}

@@ -16,7 +16,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-const HEADER: usize = 8;
+pub(super) const HEADER: usize = 8;
 
 /// Anything longer is not searched for records, and is taken to hold some.
 const LONGEST_TEAR: usize = 1 << 20;
@@ -57,7 +57,7 @@ pub(super) fn encode(buffer: &mut Vec<u8>, index: u64, write: impl FnOnce(&mut V
 /// The records at the start of `bytes`, up to the first that is not whole, each with where it ends.
 pub(super) fn decode(bytes: &[u8], first: u64) -> impl Iterator<Item = (&[u8], usize)> {
     let mut rest = bytes;
-    (first..).map_while(move |index| {
+    (first..u64::MAX).map_while(move |index| {
         let (length, sum, record);
         (length, rest) = rest.split_first_chunk()?;
         (sum, rest) = rest.split_first_chunk()?;

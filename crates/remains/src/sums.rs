@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use lantern_protocol::{Account, Invalid, Lane, Network, State};
 
+/// The sums of the chunks so far.
 #[derive(Default)]
 pub struct Sums {
     last: Option<Lane>,
