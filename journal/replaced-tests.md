@@ -2154,3 +2154,11 @@ With [Z5614](bugs/Z5614-rows-with-no-yes-are-paid.md), three cases in `table/src
 
 `two_stores_and_a_shops_receipt…` asserted that a result is complete beside a vote with no certificate, which is [Z7120](bugs/Z7120-votes-with-no-receipt-are-called-complete.md).
 It now asserts that the result names that very transfer, and is complete once its receipt is added. Its balances are unchanged. The commit is "Count or name every byte when founding again".
+## Version 8 of the shop's books
+
+In "Give each deposit and payout a state, and one gate".
+
+| Test | What changed | Why |
+|---|---|---|
+| `all_that_was_acknowledged_is_back_before_the_first_answer`, and two in `table.rs` that compare all records | They leave out the new `first_number`, as they did `number` | Both leap at a restore. They now also demand the same `line_number` |
+| Those that write rows or older tables by SQL | They name the new columns | No assertion changed |

@@ -982,3 +982,23 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5612](Z5612-spare-cells-are-taken-for-values.md) | 3 | A list's spare cells are taken for a signature or an address | Fixed |
 | [Z5613](Z5613-an-unseen-character-spoils-a-challenge.md) | 3 | An unseen character spoils a challenge | Fixed |
 | [KN19](KN19-an-old-checkpoint-answers-a-new-challenge.md) | 3 | A proof of reserves takes an old checkpoint beside a new challenge | Fixed |
+| [Z5800](Z5800-a-return-skips-the-screen.md) | 1 | Any customer can skip the screen | Fixed |
+| [Z5803](Z5803-waiting-payouts-skip-a-new-screen.md) | 1 | Waiting withdrawals skip a new screen | Fixed |
+| [Z5617](Z5617-deposits-are-stranded-when-the-screen-goes.md) | 1 | Waiting deposits are stranded when the screen is removed | Fixed |
+| [KN20](KN20-deposits-stay-held-without-a-screen.md) | 3 | Deposits stay held once the screen is removed | Fixed |
+| [Z5802](Z5802-a-restore-loses-deposit-held.md) | 1 | A restore of the books, or one kill, loses `deposit.held` | Fixed |
+| [Z5806](Z5806-a-refunded-deposit-is-credited.md) | 1 | After a loss, a refunded deposit is credited too | Fixed |
+| [Z5809](Z5809-a-false-held-event-after-a-loss.md) | 1 | Credited deposits are announced as `deposit.held` | Fixed |
+| [Z5911](Z5911-money-is-both-kept-and-credited.md) | 1 | Money is shown as both kept and credited | Fixed |
+| [Z5912](Z5912-an-old-form-refunds-a-released-deposit.md) | 1 | A deposit is both credited and refunded | Fixed |
+| [Z5910](Z5910-the-dashboard-hides-held-deposits.md) | 2 | A held deposit cannot be recognised or released | Fixed |
+| [Z5810](Z5810-a-held-deposit-is-spent.md) | 3 | A held deposit is spent | Fixed |
+| [Z5807](Z5807-an-allowed-deposit-is-stranded.md) | 3 | An allowed deposit is stranded | Fixed |
+| [Z5913](Z5913-a-part-refund-blocks-a-release.md) | 3 | A part refund of a held deposit blocks the release of the rest | Fixed |
+| [Z5804](Z5804-health-hides-waiting-deposits.md) | 3 | `/health` is 200 while deposits wait for a screen that is down | Fixed |
+| [Z5812](Z5812-a-cancelled-refund-has-no-event.md) | 3 | A refused or cancelled refund raises no event | Fixed |
+| [Z5607](Z5607-one-silent-question-delays-all.md) | 3 | One unanswered question delays every other by 15 s | Fixed |
+| [Z5608](Z5608-the-screens-answer-is-misjudged.md) | 3 | The screen's answer is misjudged | Fixed |
+| [Z5801](Z5801-an-ended-statement-changes.md) | 1 | An ended statement changes | Fixed |
+| [Z5805](Z5805-a-follower-misses-screened-deposits.md) | 1 | With a screen, a follower of `payments?after=` misses deposits | Fixed |
+| [Z7160](Z7160-an-old-leader-lets-all-past-a-new-screen.md) | 1 | While instances restart in turn to gain a screen, the old leader lets everything past it | Fixed |

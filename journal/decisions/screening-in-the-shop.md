@@ -1,6 +1,6 @@
 # Screening in the merchant service
 
-> 2027-01-10, `4a23b96b`. **Holds.**
+> 2027-01-10, `4a23b96b`. **Partly holds.** Deposits and payouts now have [states](states-of-deposits.md).
 
 A model that tried to take an exchange live found no way to check a payout's recipient, or a deposit's sender, before the money moved or was credited. Nothing here was timed.
 

@@ -8,8 +8,8 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { freePort, startDemo } from "./demo.js";
 
-/** `api` uses the owner's key. A payout above 50.00 needs the manager's too. The cold account is Bob's if `hasCold`. */
-export async function openOffice(t, { hasCold = false } = {}) {
+/** `api` uses the owner's key. A payout above 50.00 needs the manager's too. The cold account is Bob's if `hasCold`. `screen` is a URL. */
+export async function openOffice(t, { hasCold = false, screen } = {}) {
   // Hooks run in the order of their making, and the service must have stopped before the demo's folder is removed.
   let stopService;
   t.after(() => stopService?.());
@@ -24,6 +24,8 @@ export async function openOffice(t, { hasCold = false } = {}) {
   appendFileSync(join(cwd, "merchant.toml"), '\n[limits]\nper_payout = "5000"\n');
   const cold = lantern("address", "--wallet", "localnet/wallets/bob").address;
   if (hasCold) appendFileSync(join(cwd, "merchant.toml"), `\n[cold]\naccount = "${cold}"\n`);
+  const secret = `whsec_${Buffer.alloc(32, 1).toString("base64")}`;
+  if (screen) appendFileSync(join(cwd, "merchant.toml"), `\n[screen]\nurl = "${screen}"\nsecret = "${secret}"\n`);
   const keyWith = (name, scopes) => lantern("merchant", "key", name, "--scopes", scopes).api_key;
   const [till, manager] = [keyWith("till", "invoices"), keyWith("manager", "read,refunds,approve,operate")];
   const service = spawn(process.env.LANTERN, ["merchant"], { cwd, stdio: "ignore" });

@@ -205,12 +205,9 @@ impl Merchant {
         tasks.spawn(keep("receipts", self.clone(), treasury::fetch_receipts));
         tasks.spawn(keep("short keys", self.clone(), http::short::renew_keys));
         tasks.spawn(keep("vetting", self.clone(), vetting::run));
-        tasks.spawn(keep("screening payouts", self.clone(), screening::payouts));
-        tasks.spawn(keep(
-            "screening deposits",
-            self.clone(),
-            screening::deposits,
-        ));
+        let (payouts, deposits) = (screening::run::<Payout>, screening::run::<records::Payment>);
+        tasks.spawn(keep("screening payouts", self.clone(), payouts));
+        tasks.spawn(keep("screening deposits", self.clone(), deposits));
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
         tasks.spawn(keep("survey", self.clone(), treasury::survey));
         tasks.spawn(keep("closed lanes", self.clone(), treasury::tend));

@@ -148,7 +148,15 @@ impl Merchant {
             }
         }
         self.books.dismiss(id, figure).await?;
-        Ok(record)
+        self.look_up(id).await
+    }
+
+    /// Credits a held deposit, unless that is done.
+    pub(crate) async fn release(&self, caller: &Caller, id: &str) -> Result<Payment, Error> {
+        caller.needs(&[Scope::Approve])?;
+        let payment: Payment = self.look_up(id).await?;
+        patiently(|| self.books.release(&payment.id)).await?;
+        self.look_up(id).await
     }
 
     pub(crate) async fn halt_for(&self, caller: &Caller) -> Result<(), Error> {

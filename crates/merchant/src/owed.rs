@@ -15,7 +15,10 @@ pub fn refund_basis(
     let [earned, returned] = invoice.map(sums).unwrap_or_default();
     let is_overlooked = invoice.is_some_and(|it| it.exception == Some(Exception::Overlooked));
     let (left, made_at, found) = (payment.refundable(), payment.made_at, forgotten.len());
-    format!("{left}-{made_at}-{earned}-{returned}-{found}-{is_overlooked}-{dismissal}")
+    let is_credited = payment.customer.is_some();
+    format!(
+        "{left}-{made_at}-{earned}-{returned}-{found}-{is_overlooked}-{dismissal}-{is_credited}"
+    )
 }
 
 /// How much of `payment` has neither gone back nor been promised.

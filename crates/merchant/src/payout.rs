@@ -20,7 +20,7 @@
 
 use crate::{
     Error,
-    records::{Amount, Metadata},
+    records::{Amount, Metadata, Screening},
 };
 use lantern_protocol::{Address, Digest, Millis, Reference, Transfer, decimal};
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,8 @@ pub struct Payout {
     pub status: PayoutStatus,
     /// What holds it up, while it is pending. It is `refused` if the screen has cancelled it.
     pub problem: Option<String>,
+    /// How it stands with the screen, if it has been put to one.
+    pub screening: Option<Screening>,
     /// Who is paid.
     pub recipient: Address,
     /// How much.
@@ -157,6 +159,7 @@ impl Payout {
             kind,
             status: PayoutStatus::Unsigned,
             problem: None,
+            screening: None,
             recipient,
             amount,
             reference: id,

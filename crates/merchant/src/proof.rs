@@ -36,7 +36,7 @@ const MAX_KEPT: usize = CreditsQuery::LIMIT;
 const MARK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Picks the payments among which lost ones are looked for, through the number `$1`.
-const LATEST: &str = "WHERE number <= $1 ORDER BY number DESC LIMIT 4096";
+const LATEST: &str = "WHERE first_number <= $1 ORDER BY first_number DESC LIMIT 4096";
 
 type Paid = (Slot, u64);
 
@@ -207,7 +207,7 @@ impl<'a> Proof<'a> {
                 false => Default::default(),
             };
             for payment in &page {
-                let (paid, number) = ((payment.slot(), payment.amount), payment.number);
+                let (paid, number) = ((payment.slot(), payment.amount), payment.first_number);
                 let is_new = number > self.progress.compared;
                 let is_unnamed = payment.invoice.is_none() && payment.customer.is_none();
                 let is_unsure =
@@ -246,7 +246,7 @@ impl<'a> Proof<'a> {
 
     /// The last payment that the books held when the read began.
     fn last_before(&self) -> u64 {
-        self.before.era + self.before.payments
+        self.before.last_payment_number()
     }
 
     fn lack(&self) -> Lack {

@@ -4,6 +4,7 @@ use crate::Error;
 use lantern_protocol::{Address, Digest, Reference, Slot, decimal};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use strum::IntoStaticStr;
 use utoipa::ToSchema;
 
 /// The limits on what a caller may attach to a record, which bound its row and its webhooks.
@@ -42,13 +43,65 @@ pub(crate) fn check_text(text: &str) -> Result<(), Error> {
     Ok(())
 }
 
+/// How a deposit stands. One that is `waiting` or `held` funds nothing but its own refund.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DepositStatus {
+    /// The screen has yet to answer.
+    Waiting,
+    /// It is credited, since the screen allowed it, or there was none.
+    Allowed,
+    /// It is not credited. A person must release, refund or keep it.
+    Held,
+    /// It was held, and is credited.
+    Released,
+    /// It is never credited, since a person chose to keep it.
+    Kept,
+    /// It is never credited, since it has all gone back.
+    Refunded,
+}
+
+/// How a payout stands with the screen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Screening {
+    /// It has yet to answer.
+    Waiting,
+    /// It has said yes.
+    Allowed,
+    /// It has said no, which cancels the payout.
+    Refused,
+}
+
+/// The type of a payment's line in statements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum PaymentKind {
+    /// It is none of the others.
+    Payment,
+    /// It is credited to a customer.
+    Deposit,
+    /// It came from the cold account.
+    Refill,
+    /// The account paid it to itself.
+    Upkeep,
+}
+
 /// A certified transfer to the merchant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Payment {
     /// Its slot, as `sender-sequence`. At most one transfer is ever certified for a slot.
     pub id: String,
-    /// Its place among the payments. Numbers only rise, and leap at each restart or restore.
+    /// Its place among the payments. Numbers only rise, and leap at each restart or restore. A deposit that is credited
+    /// after it was recorded then gets a new one.
     pub number: u64,
+    /// The `number` that these books first gave it.
+    pub first_number: u64,
+    /// What orders the lines of one moment in a statement. No restore changes it.
+    pub line_number: u64,
+    /// What it was when it was recorded. Its line in statements stays so.
+    pub recorded_as: PaymentKind,
     /// Who paid, and so who gets any refund.
     pub sender: Address,
     /// How much.
@@ -68,7 +121,13 @@ pub struct Payment {
     /// The invoice with that reference, if there is one.
     pub invoice: Option<Reference>,
     /// The customer whose deposit link has that reference, or whose withdrawal it returns, if there is one.
+    pub depositor: Option<String>,
+    /// How it stands, if it has a `depositor`.
+    pub deposit_status: Option<DepositStatus>,
+    /// The same customer, once it is credited to them.
     pub customer: Option<String>,
+    /// When it was credited, if that was after it was recorded.
+    pub credited_at: Option<u64>,
     /// When it was made, by its receipt.
     pub made_at: u64,
     /// When it was recorded.
@@ -97,6 +156,24 @@ impl Payment {
             sender: sender.parse().ok()?,
             sequence: sequence.parse().ok()?,
         })
+    }
+
+    /// What it is now.
+    pub(crate) fn kind(&self) -> PaymentKind {
+        match self.customer {
+            Some(_) => PaymentKind::Deposit,
+            None => self.recorded_as,
+        }
+    }
+
+    /// How much of it the account has, and may not spend.
+    pub(crate) fn withheld(&self) -> u128 {
+        match self.deposit_status {
+            Some(DepositStatus::Waiting | DepositStatus::Held) => {
+                (self.amount - self.refunded).into()
+            }
+            _ => 0,
+        }
     }
 
     /// What is left of it to refund.
@@ -176,7 +253,7 @@ pub enum Kind {
     /// A withdrawal or a sweep has its receipt.
     #[serde(rename = "payout.confirmed")]
     PayoutConfirmed,
-    /// A withdrawal or a sweep was cancelled.
+    /// A withdrawal, a refund or a sweep was cancelled.
     #[serde(rename = "payout.cancelled")]
     PayoutCancelled,
     /// The account sent money that the books had no request for.
@@ -257,12 +334,25 @@ pub struct Totals {
     pub writes: u64,
     /// What is added to the count of payments or events, to number the next. It leaps at each restart or restore.
     pub era: u64,
+    /// How many deposits were credited after they were recorded. Each took a second number.
+    pub credits: u64,
+    /// What the account has of deposits that are `waiting` or `held`.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
+    pub withheld: u128,
+    /// Since when each instance that has started has had a screen.
+    pub screened_since: Option<u64>,
 }
 
 impl Totals {
     /// No payment or event has a higher number, and no record a higher position.
     pub(crate) fn highest_number(&self) -> u64 {
-        self.era + self.payments.max(self.events).max(self.writes)
+        (self.era + self.events.max(self.writes)).max(self.last_payment_number())
+    }
+
+    /// No payment has a higher number.
+    pub(crate) fn last_payment_number(&self) -> u64 {
+        self.era + self.payments + self.credits
     }
 
     /// How much of what the account was ever credited the books can explain.
@@ -274,7 +364,7 @@ impl Totals {
 /// The receipts of consecutive payments, but for any that were dust, with their certificate written once.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredBundle {
-    /// The number of the first of those payments.
+    /// The `first_number` of the first of those payments.
     pub id: u64,
     /// The bundle's canonical bytes, in base64.
     pub bytes: String,
@@ -336,6 +426,7 @@ pub(crate) struct Instance {
     /// Its last heartbeat.
     pub seen_at: u64,
     /// The books hold every entry of its send log before this position.
+    #[serde(rename = "logged_below")]
     pub logged: u64,
 }
 

@@ -5,7 +5,11 @@
 //! form is refused after a dismissal. Both are checked in the write, so the two cannot cross.
 
 use super::{Books, PENDING, Write, lane_notes::note, lane_start, sql};
-use crate::{Error, Invoice, Payout, PayoutStatus, Status, owed::left_to_refund, records::Payment};
+use crate::{
+    Error, Invoice, Payout, PayoutStatus, Status,
+    owed::left_to_refund,
+    records::{DepositStatus, Payment},
+};
 use sqlx::AnyConnection;
 
 /// The condition that a row of `table` is not dismissed at `figure`, which is text.
@@ -22,8 +26,11 @@ pub struct Concern {
     pub figure: u128,
 }
 
+/// With a record's id after it, the mark of its dismissal.
+pub(super) const DISMISSED: &str = "dismissed ";
+
 fn mark_of(id: &str) -> String {
-    format!("dismissed {id}")
+    format!("{DISMISSED}{id}")
 }
 
 /// The record whose dismissal keeps `payment`: its invoice, or else itself.
@@ -36,6 +43,19 @@ async fn needs_no_refund(db: &mut AnyConnection, id: &str) -> Result<(), Error> 
     let clause = format!("WHERE (invoice = $1 OR payment = $1) AND {PENDING} LIMIT 1");
     let pending: Vec<Payout> = sql::select(db, &clause, &[id.into()]).await?;
     pending.is_empty().then_some(()).ok_or(Error::RefundPending)
+}
+
+/// Refuses the record with `id` if it is a deposit that is its customer's, or may yet be.
+async fn needs_no_claim(db: &mut AnyConnection, id: &str) -> Result<(), Error> {
+    let found = sql::find::<Payment>(db, "id", &[id]).await?.pop();
+    let refusal = match found.and_then(|it| it.deposit_status) {
+        Some(DepositStatus::Waiting) => "it waits for the screen",
+        Some(DepositStatus::Allowed | DepositStatus::Released) => "it is credited to its customer",
+        _ => return Ok(()),
+    };
+    Err(Error::Invalid(format!(
+        "This deposit cannot be kept, since {refusal}."
+    )))
 }
 
 impl Write<'_> {
@@ -51,6 +71,7 @@ impl Books {
         let mut write = self.write().await?;
         write.needs_every_log()?;
         needs_no_refund(&mut write.db, id).await?;
+        needs_no_claim(&mut write.db, id).await?;
         write.raise(&mark_of(id), figure.unwrap_or(0)).await?;
         write.commit().await
     }
@@ -71,6 +92,9 @@ impl Books {
 
     /// Whether `payment` had come when the shop chose to keep what there was.
     pub async fn is_kept(&self, payment: &Payment) -> Result<bool, Error> {
+        if let Some(status) = payment.deposit_status {
+            return Ok(status == DepositStatus::Kept);
+        }
         let figure = self.dismissal_of(payment).await?;
         let Some(invoice) = payment.invoice.filter(|_| figure > 0) else {
             return Ok(figure > 0);
@@ -98,12 +122,16 @@ impl Books {
             .await
     }
 
-    /// It matches nothing, and is not from one of the service's own accounts.
+    /// It is a held deposit. Or it matches nothing, and is not from one of the service's own accounts.
     pub async fn payment_concern(&self, payment: &Payment) -> Result<Option<Concern>, Error> {
-        let is_odd = payment.invoice.is_none()
-            && payment.customer.is_none()
-            && self.own_accounts().all(|own| own != payment.sender)
-            && left_to_refund(payment, &self.forgotten_refunds(payment).await?) > 0;
+        let is_nobodys = match payment.deposit_status {
+            Some(status) => status == DepositStatus::Held,
+            None => {
+                payment.invoice.is_none() && self.own_accounts().all(|own| own != payment.sender)
+            }
+        };
+        let is_odd =
+            is_nobodys && left_to_refund(payment, &self.forgotten_refunds(payment).await?) > 0;
         self.concern_if(is_odd, payment.id.clone(), payment.amount.into())
             .await
     }

@@ -125,6 +125,8 @@ impl Books {
             now: now(),
             invoices: vec![],
             restored: vec![],
+            unsettled: Default::default(),
+            newly_held: Default::default(),
             events: vec![],
         };
         write.finish_last_entry().await?;

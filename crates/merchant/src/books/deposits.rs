@@ -8,40 +8,24 @@ use super::{Books, Write, sql};
 use crate::{
     Error,
     payout::hashed_reference,
-    records::{DepositLink, HistoryCursor, Kind, Metadata, Payment, Treasury},
-    send_log::{Entry, LoggedLink},
+    records::{DepositLink, HistoryCursor, Metadata, Payment, Treasury},
+    send_log::LoggedLink,
 };
 use lantern_protocol::Reference;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// What the names begin with under which the books keep links' revisions, among the cursors.
 const REVISION: &str = "link ";
 
-/// What the marks begin with of the payments that a link has claimed after they were recorded.
-const CLAIMED: &str = "claimed ";
-
 /// Picks the payments with a link's reference that are nobody's yet.
-const UNMATCHED: &str = "invoice IS NULL AND customer IS NULL AND reference";
+const UNMATCHED: &str =
+    "invoice IS NULL AND customer IS NULL AND deposit_status IS NULL AND reference";
 
 pub(super) fn revision_row(link: Reference, revision: u64) -> HistoryCursor {
     HistoryCursor {
         id: format!("{REVISION}{link}"),
         cursor: revision.to_string(),
     }
-}
-
-/// The marks that would show that a link has claimed a payment. The two may be in different logs.
-pub(super) fn possible_claims(stretch: &Entry) -> Vec<String> {
-    let unmatched = stretch.received.iter().flat_map(|it| &it.unmatched);
-    let claims = stretch
-        .marks
-        .keys()
-        .filter(|name| name.starts_with(CLAIMED))
-        .cloned();
-    unmatched
-        .map(|id| format!("{CLAIMED}{id}"))
-        .chain(claims)
-        .collect()
 }
 
 /// A request for a customer's link.
@@ -95,27 +79,25 @@ impl Books {
         }
         sql::put(&mut write.db, &Vec::from_iter(revised.into_values())).await?;
 
-        // Payments that came while restored books lacked the link.
-        let mut links: HashMap<_, _> = links.into_values().map(|it| (it.id, it)).collect();
-        // The screen sees to those of older links, and may be doing so now.
-        let position = write.position();
-        let is_new = |it: &&DepositLink| it.position == position;
-        let unwatched = links
-            .values()
-            .filter(|it| self.config.screen.is_none() || is_new(it));
-        let ids = Vec::from_iter(unwatched.map(|link| link.id));
-        let payments = sql::find::<Payment>(&mut write.db, UNMATCHED, &ids).await?;
-        let payments = write.unheld(payments).await?;
-        match self.config.screen {
-            Some(_) => write.hold(&payments).await?,
-            None => write.claim(payments, &mut links).await?,
+        let mut links = Vec::from_iter(links.into_values());
+        let mut early = write.early_deposits(&links).await?;
+        let mut unknown = HashSet::new();
+        // With no screen, a link's answer has those credited. So it waits while any may have gone back.
+        if !early.is_empty() && !write.is_screened() && !write.knows_every_refund().await? {
+            unknown.extend(early.drain(..).map(|(payment, _)| payment.reference));
+            links.retain(|link| !unknown.contains(&link.id));
         }
-
-        for answer in &mut answers {
-            answer.received = links[&answer.id].received;
-        }
-        let links = Vec::from_iter(links.into_values());
         sql::put(&mut write.db, &links).await?;
+        if !early.is_empty() {
+            write.adopt_deposits(early).await?;
+            write.settle_deposits().await?;
+            let ids = Vec::from_iter(links.iter().map(|link| link.id));
+            let stored = sql::find::<DepositLink>(&mut write.db, "id", &ids).await?;
+            let sums: HashMap<_, _> = stored.iter().map(|it| (it.id, it.received)).collect();
+            for answer in &mut answers {
+                answer.received = sums[&answer.id];
+            }
+        }
         write
             .entry
             .links
@@ -124,7 +106,11 @@ impl Books {
                 link,
             }));
         write.commit().await?;
-        Ok(answers.into_iter().map(Ok).collect())
+        let answer = |link: DepositLink| match unknown.contains(&link.id) {
+            true => Err(Error::CatchingUp),
+            false => Ok(link),
+        };
+        Ok(answers.into_iter().map(answer).collect())
     }
 }
 
@@ -148,47 +134,19 @@ impl Write<'_> {
         Ok(rows.into_iter().filter_map(parse).collect())
     }
 
-    /// Makes deposits of unmatched `payments`, whose `links` the caller stores. One that was refunded meanwhile stays
-    /// unmatched, or its customer would be credited with money that has gone back.
-    pub(super) async fn claim(
+    /// The payments that came while restored books lacked `links`, each with its customer.
+    pub(super) async fn early_deposits(
         &mut self,
-        mut payments: Vec<Payment>,
-        links: &mut HashMap<Reference, DepositLink>,
-    ) -> Result<(), Error> {
-        payments.retain(|payment| payment.refundable() == payment.amount);
-        payments.sort_by_key(|payment| payment.number);
-        let mut marks = Vec::new();
-        for payment in &mut payments {
-            if let Some(link) = links.get_mut(&payment.reference) {
-                self.deposit(payment, link);
-                marks.push(format!("{CLAIMED}{}", payment.id));
-            }
-        }
-        self.set_marks(marks).await?;
-        Ok(sql::put(&mut self.db, &payments).await?)
-    }
-
-    /// Has links claim again the payments that any of `marks` says they did.
-    pub(super) async fn restore_claims(&mut self, marks: &[String]) -> Result<(), Error> {
-        let marks = sql::find::<HistoryCursor>(&mut self.db, "id", marks).await?;
-        let ids = Vec::from_iter(marks.iter().map(|mark| &mark.id[CLAIMED.len()..]));
-        for mut payment in
-            sql::find::<Payment>(&mut self.db, "customer IS NULL AND id", &ids).await?
-        {
-            let mut links = sql::find(&mut self.db, "id", &[payment.reference]).await?;
-            for link in &mut links {
-                self.deposit(&mut payment, link);
-            }
-            sql::put(&mut self.db, &links).await?;
-            sql::put(&mut self.db, &[payment]).await?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn deposit(&mut self, payment: &mut Payment, link: &mut DepositLink) {
-        payment.customer = Some(link.customer.clone());
-        link.received += u128::from(payment.amount);
-        self.tell(Kind::DepositReceived, payment);
+        links: &[DepositLink],
+    ) -> Result<Vec<(Payment, String)>, Error> {
+        let customers: HashMap<_, _> = links.iter().map(|it| (it.id, &it.customer)).collect();
+        let ids = Vec::from_iter(customers.keys());
+        let payments = sql::find::<Payment>(&mut self.db, UNMATCHED, &ids).await?;
+        let with_customer = |it: Payment| {
+            let customer = customers[&it.reference].clone();
+            (it, customer)
+        };
+        Ok(payments.into_iter().map(with_customer).collect())
     }
 }
 
@@ -198,7 +156,7 @@ async fn a_request_for_a_link_reads_no_deposit_even_of_its_own_customer() {
 
     sqlx::any::install_default_drivers();
     let mut db = AnyConnection::connect("sqlite::memory:").await.unwrap();
-    super::migrations::migrate(&mut db).await.unwrap();
+    super::migrations::migrate(&mut db, None).await.unwrap();
     let explain = format!(
         "EXPLAIN QUERY PLAN SELECT * FROM payments WHERE {UNMATCHED} IN (SELECT value FROM json_each($1))"
     );

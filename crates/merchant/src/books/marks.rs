@@ -26,22 +26,23 @@ impl Books {
 }
 
 impl Write<'_> {
-    /// Raises to one each of `names`, which never go higher.
-    pub(super) async fn set_marks(&mut self, names: Vec<String>) -> Result<(), Error> {
-        self.entry
-            .marks
-            .extend(names.iter().map(|name| (name.clone(), 1)));
-        let row = |id| HistoryCursor {
-            id,
-            cursor: "1".into(),
-        };
-        Ok(sql::put(&mut self.db, &Vec::from_iter(names.into_iter().map(row))).await?)
+    /// Sets `marks`, none of which has been set before.
+    pub(super) async fn set_marks(&mut self, marks: Vec<(String, u128)>) -> Result<(), Error> {
+        let mut rows = Vec::new();
+        for (id, value) in marks {
+            self.heed_mark(&id);
+            self.entry.marks.insert(id.clone(), value);
+            let cursor = value.to_string();
+            rows.push(HistoryCursor { id, cursor });
+        }
+        Ok(sql::put(&mut self.db, &rows).await?)
     }
 
     /// Raises the mark `name` to `value`, in the send log too.
     pub(super) async fn raise(&mut self, name: &str, value: u128) -> Result<(), Error> {
         if note::<u128>(&mut self.db, name).await? < value {
             store(&mut self.db, name, &value).await?;
+            self.heed_mark(name);
             self.entry.marks.insert(name.into(), value);
         }
         Ok(())

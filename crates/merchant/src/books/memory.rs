@@ -1,6 +1,6 @@
 //! What this process has seen of the books, so that it answers nothing from books that have gone back.
 
-use super::{Books, absences::Watch, witnessing::Witnessed};
+use super::{Books, absences::Watch, migrations, witnessing::Witnessed};
 use crate::{
     Error,
     records::{Instance, Totals},
@@ -141,6 +141,9 @@ impl Books {
             self.logged().await?;
             let memory = self.memory().clone();
             let totals = self.totals().await?;
+            if totals.version != migrations::VERSION {
+                return Err(migrations::refusal(totals.version));
+            }
             let standing = self.standing().await?;
             if memory.has_seen_later(&totals, &standing.lineage)
                 || self.is_behind(&memory, &standing.lineage, &standing.present)

@@ -6,16 +6,18 @@
 
 use super::sql::{self, Record};
 use crate::{Error, records::Totals};
+use lantern_protocol::Address;
 use serde::{Deserialize, Serialize};
-use sqlx::{AnyConnection, Executor};
+use sqlx::{AnyConnection, AssertSqlSafe, Executor};
 
 /// Each step, with the version that it leads to. Versions 1 and 3 were never released, and cannot be migrated.
-const STEPS: [(u64, &str); 5] = [
+const STEPS: [(u64, &str); 6] = [
     (2, include_str!("../../migrations/2-invoices.sql")),
     (4, include_str!("../../migrations/4-treasury.sql")),
     (5, include_str!("../../migrations/5-recall.sql")),
     (6, include_str!("../../migrations/6-dates.sql")),
     (7, include_str!("../../migrations/7-call-offs.sql")),
+    (8, include_str!("../../migrations/8-deposits.sql")),
 ];
 
 /// The version that this program reads and writes.
@@ -33,7 +35,7 @@ impl Record for Stamp {
 }
 
 /// Runs the steps that are due, inside the caller's transaction. The caller stores the new version.
-pub async fn migrate(db: &mut AnyConnection) -> Result<(), Error> {
+pub async fn migrate(db: &mut AnyConnection, cold: Option<Address>) -> Result<(), Error> {
     let found = version(db).await?;
     if found != 0 && STEPS.iter().all(|(version, _)| *version != found) {
         return Err(refusal(found));
@@ -58,9 +60,11 @@ pub async fn migrate(db: &mut AnyConnection) -> Result<(), Error> {
         ));
     }
 
+    let cold = cold.map(|cold| cold.to_string()).unwrap_or_default();
     for (version, statements) in STEPS {
         if version > found {
-            db.execute(statements).await?;
+            db.execute(AssertSqlSafe(statements.replace("{cold}", &cold)))
+                .await?;
         }
     }
 

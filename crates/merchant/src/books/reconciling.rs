@@ -301,9 +301,9 @@ impl Books {
         write.commit().await
     }
 
-    /// A page of the payments that come after the one with this `number`.
+    /// A page of the payments that come after the one whose `first_number` this is.
     pub async fn payments_after(&self, number: u64) -> Result<Vec<Payment>, Error> {
-        let after = "WHERE number > $1 ORDER BY number LIMIT 4096";
+        let after = "WHERE first_number > $1 ORDER BY first_number LIMIT 4096";
         self.select(after, &[number.into()]).await
     }
 

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
     owed::{left_to_refund, refund_basis},
-    records::{Amount, Payment, Treasury},
+    records::{Amount, DepositStatus, Payment, Treasury},
 };
 use lantern_client::format_amount;
 use lantern_protocol::{Address, Reference, Slot, Transfer};
@@ -87,6 +87,10 @@ impl Books {
             )));
         }
 
+        if known.is_none() {
+            check_deposit(&payment, amount == left)?;
+        }
+
         // Otherwise money that had gone back would still count towards the price.
         if known.is_none()
             && let Some(open) = invoices.iter().find(|it| it.status == Status::Open)
@@ -160,31 +164,103 @@ impl Write<'_> {
         if suspects.is_empty() {
             return Ok(Default::default());
         }
-        let treasury: Treasury = sql::only(&mut self.db).await?;
-        if !self.books.is_surveyed() || treasury.next_sequence < treasury.certified_below {
+        if !self.has_learnt_every_transfer().await? {
             return Ok((suspects, HashSet::new()));
         }
 
         let senders = Vec::from_iter(suspects.iter().map(|it| it.sender));
         let sums = self.forgotten_refunds_to(&senders).await?;
-        suspects.retain(|it| sums.get(&it.slot()) >= Some(&it.amount.into()));
+        suspects.retain(|it| sums.sum(it.slot()) >= it.amount.into());
         Ok((HashSet::new(), suspects))
     }
 
-    /// What has gone back to `payers` by refunds whose requests a restore has lost, for each payment's slot.
+    async fn has_learnt_every_transfer(&mut self) -> Result<bool, Error> {
+        let treasury: Treasury = sql::only(&mut self.db).await?;
+        Ok(self.books.is_surveyed() && treasury.next_sequence >= treasury.certified_below)
+    }
+
+    /// Whether no log, and no transfer on the ledger, can show a refund that the books lack.
+    pub(super) async fn knows_every_refund(&mut self) -> Result<bool, Error> {
+        Ok(!self.awaits_instances() && self.has_learnt_every_transfer().await?)
+    }
+
+    pub(super) async fn needs_every_refund(&mut self) -> Result<(), Error> {
+        let knows = self.knows_every_refund().await?;
+        knows.then_some(()).ok_or(Error::CatchingUp)
+    }
+
     pub(super) async fn forgotten_refunds_to(
         &mut self,
         payers: &[Address],
-    ) -> Result<HashMap<Slot, u128>, Error> {
-        let column = "kind = 'discovered' AND recipient";
-        let mut sums = HashMap::new();
-        for payout in sql::find::<Payout>(&mut self.db, column, payers).await? {
-            if let Some(slot) = slot_returned_by(&payout, self.totals.id) {
-                *sums.entry(slot).or_default() += u128::from(payout.amount);
+    ) -> Result<Forgotten, Error> {
+        Forgotten::read(&mut self.db, self.totals.id, payers).await
+    }
+
+    pub(super) async fn forgotten_refunds_of(
+        &mut self,
+        payments: &[Payment],
+    ) -> Result<Forgotten, Error> {
+        let payers = Vec::from_iter(payments.iter().map(|it| it.sender));
+        self.forgotten_refunds_to(&payers).await
+    }
+}
+
+/// The refunds to some payers whose requests a restore has lost, by the slot of the payment that each returns.
+pub(super) struct Forgotten(HashMap<Slot, Vec<Payout>>);
+
+impl Forgotten {
+    pub async fn read(
+        db: &mut AnyConnection,
+        account: Address,
+        payers: &[Address],
+    ) -> Result<Self, Error> {
+        let mut refunds = HashMap::<_, Vec<_>>::new();
+        for payout in sql::find::<Payout>(db, "kind = 'discovered' AND recipient", payers).await? {
+            if let Some(slot) = slot_returned_by(&payout, account) {
+                refunds.entry(slot).or_default().push(payout);
             }
         }
-        Ok(sums)
+        Ok(Self(refunds))
     }
+
+    fn of(&self, slot: Slot) -> impl Iterator<Item = &Payout> {
+        self.0.get(&slot).into_iter().flatten()
+    }
+
+    /// What they return, or may yet, of the payment in `slot`.
+    pub fn sum(&self, slot: Slot) -> u128 {
+        self.of(slot).map(|it| u128::from(it.amount)).sum()
+    }
+
+    /// Whether nothing of `payment` has gone back, or is about to, by these or by any other.
+    pub fn leaves_whole(&self, payment: &Payment) -> bool {
+        payment.refundable() == payment.amount && self.sum(payment.slot()) == 0
+    }
+
+    /// Whether all of `payment` has gone back, by these or by any other.
+    pub fn completes_refund_of(&self, payment: &Payment) -> bool {
+        let confirmed = self
+            .of(payment.slot())
+            .filter(|it| it.confirmed_at.is_some());
+        let sum = confirmed
+            .map(|it| it.amount)
+            .fold(payment.refunded, u64::saturating_add);
+        sum >= payment.amount
+    }
+}
+
+/// Refuses a refund that would leave `payment` a deposit which is neither whole nor gone, and so can never be credited.
+fn check_deposit(payment: &Payment, is_for_all: bool) -> Result<(), Error> {
+    let refusal = match payment.deposit_status {
+        Some(DepositStatus::Waiting) => {
+            "This deposit waits for the screen, which may yet allow it."
+        }
+        Some(DepositStatus::Held) if !is_for_all => {
+            "A held deposit goes back whole. To refund a part, release it or keep it first."
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::NotRefundable(refusal.into()))
 }
 
 /// The payment that a discovered `payout` of `account` returns, if it is a refund.
@@ -252,6 +328,13 @@ impl Refunded {
 /// Brings `refunding` and `refunded` up to date, on the payments and invoices that `changes` concern. It takes three
 /// statements, however many there are.
 pub(super) async fn count_refunds(write: &mut Write<'_>, changes: &[Change]) -> Result<(), Error> {
+    let discovered = changes
+        .iter()
+        .filter(|it| it.latest.kind == PayoutKind::Discovered);
+    let account = write.totals.id;
+    let returned = discovered.filter_map(|it| slot_returned_by(&it.latest, account));
+    write.unsettled.extend(returned.map(Payment::id_of));
+
     let sums = |change: &Change| [change.stored.as_ref(), Some(&change.latest)].map(Refunded::by);
     let moved = changes.iter().map(|change| (&change.latest, sums(change)));
     let moved: Vec<_> = moved.filter(|(_, [old, new])| old != new).collect();
@@ -265,9 +348,14 @@ pub(super) async fn count_refunds(write: &mut Write<'_>, changes: &[Change]) -> 
 
     for (refund, [old, new]) in moved {
         if let Some(payment) = refund.payment.as_ref().and_then(|id| payments.get_mut(id)) {
+            write.totals.withheld -= payment.withheld();
             payment.refunding = payment.refunding - old.pending + new.pending;
             // A discovered refund can be claimed for a payment that was refunded again after the restore.
             payment.refunded = (payment.refunded.saturating_add(new.confirmed)).min(payment.amount);
+            write.totals.withheld += payment.withheld();
+            write
+                .unsettled
+                .extend(payment.deposit_status.map(|_| payment.id.clone()));
         }
         if let Some(invoice) = refund.invoice.and_then(|id| invoices.get_mut(&id)) {
             invoice.refunding =

@@ -3,13 +3,7 @@
 //! Entries may be copied twice, and two instances' logs in either order. So a record only ever moves forward, and each
 //! entry has all the records that its write touched.
 
-use super::{
-    Write,
-    deposits::{possible_claims, revision_row},
-    payout_write::PayoutWrite,
-    refunds::Refunded,
-    sql,
-};
+use super::{Write, deposits::revision_row, payout_write::PayoutWrite, refunds::Refunded, sql};
 use crate::{
     Error, Invoice, Payout, Status,
     records::{DepositLink, Instance},
@@ -32,7 +26,6 @@ impl<'a> Write<'a> {
         run: &[SignedTransfer],
     ) -> Result<PayoutWrite<'a>, Error> {
         self.totals.era = self.totals.era.max(stretch.number);
-        let claims = possible_claims(&stretch);
         let invoices = stretch.invoices.iter().map(|invoice| invoice.created_at);
         let payouts = stretch.payouts.iter().map(|payout| payout.created_at);
         self.extend_loss(invoices.chain(payouts).max()).await?;
@@ -64,7 +57,6 @@ impl<'a> Write<'a> {
         }
         self.store_invoices().await?;
 
-        self.restore_claims(&claims).await?;
         let mut write = PayoutWrite::within(self).await?;
         write.restore(stretch.payouts, run).await?;
         let bundles = latest(stretch.payout_bundles, |bundle| bundle.id);
@@ -171,6 +163,8 @@ impl<'a> Write<'a> {
             links.push(link);
         }
         sql::put(&mut self.db, &revised).await?;
-        Ok(sql::put(&mut self.db, &links).await?)
+        sql::put(&mut self.db, &links).await?;
+        let early = self.early_deposits(&links).await?;
+        self.adopt_deposits(early).await
     }
 }

@@ -5,16 +5,10 @@
 //! customer. It does so only if the money comes from the account that the withdrawal paid. By chance, another reference
 //! names one of a million withdrawals once in 2³⁶.
 
-use super::{Write, lane_notes::note, payout_write::Change, sql};
-use crate::{
-    Error, Payout, PayoutKind,
-    records::{Kind, Payment},
-};
+use super::{Write, payout_write::Change, sql};
+use crate::{Error, Payout, PayoutKind, records::Payment};
 use lantern_protocol::{Address, Digest, Reference, Slot, Transfer};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 /// Where in a refund's id the sequence number is. The prefix of all ids is before it, and a hash of the key after it.
 const SEQUENCE: Range<usize> = 4..11;
@@ -68,37 +62,19 @@ pub(super) fn newly_claimed(changes: &[Change]) -> Customers {
 }
 
 impl Write<'_> {
-    /// Credits what came back of withdrawals before the books knew whom they `paid`, unless any of it has been refunded.
-    /// A mark lets a restore do just the same.
+    /// Makes deposits of what came back of withdrawals before the books knew whom they `paid`.
     pub(super) async fn claim_returns(&mut self, paid: &Customers) -> Result<(), Error> {
         let shops = Vec::from_iter(paid.keys().map(|&(_, shop)| shop));
-        let found = sql::find::<Payment>(
-            &mut self.db,
-            "invoice IS NULL AND customer IS NULL AND sender",
-            &shops,
-        )
-        .await?;
-        let senders = Vec::from_iter(BTreeSet::from_iter(found.iter().map(|it| it.sender)));
-        let refunded = self.forgotten_refunds_to(&senders).await?;
-        for mut payment in
-            BTreeMap::from_iter(found.into_iter().map(|it| (it.number, it))).into_values()
-        {
-            let sequence = unmasked(payment.reference, self.totals.id);
-            let Some(customer) = sequence.and_then(|it| paid.get(&(it, payment.sender))) else {
-                continue;
-            };
-            let mark = format!("returned {}", payment.id);
-            let is_due = self.is_logged
-                && payment.refundable() == payment.amount
-                && !refunded.contains_key(&payment.slot());
-            if is_due || note::<u128>(&mut self.db, &mark).await? > 0 {
-                payment.customer = Some(customer.clone());
-                self.tell(Kind::DepositReceived, &payment);
-                self.raise(&mark, 1).await?;
-                sql::put(&mut self.db, &[payment]).await?;
-            }
-        }
-        Ok(())
+        let unmatched =
+            "invoice IS NULL AND customer IS NULL AND deposit_status IS NULL AND sender";
+        let found = sql::find::<Payment>(&mut self.db, unmatched, &shops).await?;
+        let account = self.totals.id;
+        let with_customer = |payment: Payment| {
+            let customer = paid.get(&(unmasked(payment.reference, account)?, payment.sender))?;
+            Some((payment, customer.clone()))
+        };
+        self.adopt_deposits(found.into_iter().filter_map(with_customer).collect())
+            .await
     }
 
     /// The customer of each of `transfers` that returns a customer's withdrawal, by its id as a payment.
@@ -119,7 +95,7 @@ impl Write<'_> {
         let refunded = self.forgotten_refunds_to(&shops).await?;
         let customer_of = |(transfer, sequence): (&Transfer, u64)| {
             let customer = paid.get(&(sequence, transfer.sender))?;
-            let slot = Some(transfer.slot()).filter(|it| !refunded.contains_key(it))?;
+            let slot = Some(transfer.slot()).filter(|it| refunded.sum(*it) == 0)?;
             Some((Payment::id_of(slot), customer.clone()))
         };
         Ok(refunds.into_iter().filter_map(customer_of).collect())

@@ -1,171 +1,160 @@
-//! What waits for the screen's word (`../screening.rs`), and what comes of that.
+//! What waits for the screen's word (`../screening.rs`), and what comes of that. `deposit_states.rs` has a deposit's states.
 //!
-//! A payout waits as `unsigned` with a problem, which nothing signs. One that is refused is called off, so the refusal is as
-//! final as any cancellation. A deposit waits as an unmatched payment, and its link claims it once it is allowed or released.
+//! **[`PayoutWrite::divert_unscreened`] stands before every signature.** A payout that waits is `unsigned` with a problem.
+//! One that is refused is called off, so the refusal is as final as any cancellation.
 
-use super::{
-    Books, Write, payout_write::PayoutWrite, sql, twins::discovered_like, unvetted::UNVETTED,
-};
+use super::{Books, Write, payout_write::PayoutWrite, sql, twins::discovered_like};
 use crate::{
     Error, Payout, PayoutKind, PayoutStatus,
-    records::{DepositLink, HistoryCursor, Kind, Payment},
-    send_log::LoggedLink,
+    records::{DepositStatus, Payment, Screening},
 };
-use lantern_protocol::Reference;
-use std::collections::{HashMap, HashSet};
 
 /// The problem of a payout that waits for the screen.
-pub const UNSCREENED: &str = "the screen has yet to allow it";
+const UNSCREENED: &str = "the screen has yet to allow it";
 
 /// That of one which it has refused.
 const REFUSED: &str = "refused";
 
-/// Picks a page of the payouts that wait, after the time `$1` and the id `$2`.
-pub const UNSCREENED_PAYOUTS: &str = "WHERE confirmed_at IS NULL AND status = 'unsigned' \
-    AND problem LIKE 'the screen%' AND (created_at, id) > ($1, $2) ORDER BY created_at, id LIMIT 1000";
+/// Picks the payouts that wait.
+pub const WAITING_PAYOUTS: &str =
+    "confirmed_at IS NULL AND status = 'unsigned' AND screening = 'waiting'";
 
-/// Picks a page of the payments that may wait, after the number `$1`.
-const UNMATCHED: &str =
-    "WHERE invoice IS NULL AND customer IS NULL AND number > $1 ORDER BY number LIMIT 1000";
-
-fn mark_of(payment: &Payment) -> String {
-    format!("held {}", payment.id)
-}
+/// Picks the deposits that do, in the words of a partial index.
+pub const WAITING_DEPOSITS: &str = "deposit_status <> 'allowed' AND deposit_status = 'waiting'";
 
 impl Books {
-    /// Whether a payout that was as `before` must be screened, now that it is as `after`.
-    pub(super) fn must_screen(&self, before: Option<&Payout>, after: &Payout) -> bool {
-        let has_passed = |it: &Payout| {
-            let is_held = it.status == PayoutStatus::AwaitingApproval || it.is_in_doubt();
-            !is_held && it.problem.as_deref() != Some(UNVETTED)
-        };
-        self.config.screen.is_some()
-            && matches!(after.kind, PayoutKind::Withdrawal | PayoutKind::Refund)
-            && (after.status, &after.problem) == (PayoutStatus::Unsigned, &None)
-            && !before.is_some_and(has_passed)
-    }
-
-    /// Lets go or calls off each payout that still waits, as the screen allows it or not.
-    pub async fn note_screened_payouts(&self, verdicts: &[(Reference, bool)]) -> Result<(), Error> {
+    /// Lets go or calls off each payout that still waits, as the screen allows it or not. With no word, there is no screen.
+    pub async fn note_screened_payouts(
+        &self,
+        verdicts: &[(Payout, Option<bool>)],
+    ) -> Result<(), Error> {
         let mut write = self.write_payouts().await?;
         write.needs_every_transfer()?;
-        let ids = Vec::from_iter(verdicts.iter().map(|&(id, _)| id));
+        let ids = Vec::from_iter(verdicts.iter().map(|(it, _)| it.id));
         let mut found = write.by_id(&ids).await?;
-        found.retain(|_, it| it.problem.as_deref() == Some(UNSCREENED));
+        found.retain(|_, it| it.screening == Some(Screening::Waiting));
         let waiting = Vec::from_iter(found.values().cloned());
         let discovered = discovered_like(&mut write.inner.db, &waiting).await?;
-        for (id, is_allowed) in verdicts {
-            let Some(payout) = found.get(id) else {
+        for (asked, word) in verdicts {
+            // After a loss, its key may have been used for other terms.
+            let is_same = |it: &Payout| it.is_paid_by(&asked.transfer(self.config.account, 0));
+            let Some(payout) = found.remove(&asked.id).filter(is_same) else {
                 continue;
             };
-            if *is_allowed {
-                write.save(Some(payout), payout.moved_to(PayoutStatus::Unsigned));
-            } else if !write.hold_if_paid(payout, &discovered) {
+            if *word != Some(false) {
+                let screening = word.map(|_| Screening::Allowed);
+                write.save(
+                    Some(&payout),
+                    Payout {
+                        screening,
+                        ..payout.clone()
+                    },
+                );
+            } else if !write.hold_if_paid(&payout, &discovered)
+                && !write.is_planned_by_another(&payout).await?
+            {
                 // What may have been paid is never called refused.
-                write.refuse(payout).await?;
+                write.refuse(&payout).await?;
             }
         }
         write.commit().await
     }
 
-    /// The deposits that wait among a page of payments after the number `after`, each with its customer. Also gives where the
-    /// page ends, unless it is empty.
-    pub async fn unscreened_deposits(
-        &self,
-        after: u64,
-    ) -> Result<(Vec<(Payment, String)>, Option<u64>), Error> {
-        let page: Vec<Payment> = self.select(UNMATCHED, &[after.into()]).await?;
-        let end = page.last().map(|payment| payment.number);
-        let references = Vec::from_iter(page.iter().map(|payment| payment.reference));
-        let links = self.find::<DepositLink>(&references).await?;
-        let customers: HashMap<_, _> = links.into_iter().map(|it| (it.id, it.customer)).collect();
-        let page = unheld(&mut *self.readers.acquire().await?, page).await?;
-        let with_customer = |it: Payment| Some((customers.get(&it.reference)?.clone(), it));
-        let waiting = page.into_iter().filter_map(with_customer);
-        Ok((waiting.map(|(customer, it)| (it, customer)).collect(), end))
-    }
-
-    /// Credits or holds each deposit that still waits, as the screen allows it or not.
+    /// The same, for deposits.
     pub async fn note_screened_deposits(
         &self,
-        verdicts: HashMap<String, bool>,
+        verdicts: &[(Payment, Option<bool>)],
     ) -> Result<(), Error> {
         let mut write = self.write().await?;
-        write.needs_every_log()?;
-        let ids = Vec::from_iter(verdicts.keys());
-        let found = sql::find(&mut write.db, "customer IS NULL AND id", &ids).await?;
-        let waiting = write.unheld(found).await?.into_iter();
-        let (allowed, others): (Vec<_>, Vec<_>) = waiting.partition(|it| verdicts[&it.id]);
-        write.hold(&others).await?;
-        write.credit(allowed).await?;
+        write.needs_every_refund().await?;
+        let unasked = (!write.is_screened()).then_some(true);
+        let verdict =
+            |(it, word): &(Payment, Option<bool>)| Some((it.id.clone(), word.or(unasked)?));
+        write
+            .judge_deposits(verdicts.iter().filter_map(verdict).collect())
+            .await?;
         write.commit().await
     }
 
     /// Credits the held deposit with `id`, unless that is done.
     pub async fn release(&self, id: &str) -> Result<(), Error> {
         let mut write = self.write().await?;
-        write.needs_every_log()?;
-        let found: Vec<Payment> =
-            sql::find(&mut write.db, "customer IS NULL AND id", &[id]).await?;
-        if !write.unheld(found.clone()).await?.is_empty() {
-            return Err(Error::Invalid("This payment is not held.".into()));
-        }
-        if found.iter().any(|it| it.refundable() < it.amount) {
-            return Err(Error::Invalid("Some of this payment is refunded.".into()));
-        }
-        write.credit(found).await?;
-        write.commit().await
+        write.needs_every_refund().await?;
+        let found: Vec<Payment> = sql::find(&mut write.db, "id", &[id]).await?;
+        let payment = found.first().ok_or(Error::NotFound("payment"))?;
+        let refusal = match payment.deposit_status {
+            Some(DepositStatus::Allowed | DepositStatus::Released) => return write.commit().await,
+            Some(DepositStatus::Held) => {
+                if write
+                    .forgotten_refunds_of(&found)
+                    .await?
+                    .leaves_whole(payment)
+                {
+                    write.record_yes(&found).await?;
+                    return write.commit().await;
+                }
+                "Some of this deposit is refunded, or a refund of it is pending."
+            }
+            Some(DepositStatus::Waiting) => "This deposit is not held. It waits for the screen.",
+            Some(DepositStatus::Kept) => "This deposit has been kept. It can only be refunded.",
+            Some(DepositStatus::Refunded) => "This deposit has been refunded.",
+            None => "This payment is not held.",
+        };
+        Err(Error::Invalid(refusal.into()))
+    }
+}
+
+impl Write<'_> {
+    /// Whether this instance has a screen, or else the one that started last. So while instances restart in turn to gain
+    /// one, the others let nothing past it.
+    pub(super) fn is_screened(&self) -> bool {
+        self.books.config.screen.is_some() || self.totals.screened_since.is_some()
+    }
+
+    /// Notes whether this instance, which is starting, has a screen.
+    pub(super) fn note_screen(&mut self) {
+        let since = self.totals.screened_since.unwrap_or(self.now);
+        self.totals.screened_since = self.books.config.screen.as_ref().map(|_| since);
     }
 }
 
 impl PayoutWrite<'_> {
+    fn lacks_yes(&self, payout: &Payout) -> bool {
+        self.inner.is_screened()
+            && matches!(payout.kind, PayoutKind::Withdrawal | PayoutKind::Refund)
+            && payout.screening != Some(Screening::Allowed)
+    }
+
+    /// Has `payout` wait, if nothing but the screen holds it up. Otherwise it does not.
+    pub(super) fn place_with_screen(&self, payout: &mut Payout) {
+        payout.problem.take_if(|problem| problem == UNSCREENED);
+        payout.screening.take_if(|it| *it == Screening::Waiting);
+        let is_due = payout.status == PayoutStatus::Unsigned && payout.problem.is_none();
+        if is_due && self.lacks_yes(payout) {
+            payout.problem = Some(UNSCREENED.into());
+            payout.screening = Some(Screening::Waiting);
+        }
+    }
+
+    /// Sends to the screen those of `run` that lack its yes. If it says that there were any, none of `run` may be signed.
+    pub(super) async fn divert_unscreened(&mut self, run: &[Payout]) -> Result<bool, Error> {
+        let unscreened = Vec::from_iter(run.iter().filter(|it| self.lacks_yes(it)));
+        for payout in &unscreened {
+            self.save(Some(payout), payout.moved_to(PayoutStatus::Unsigned));
+        }
+        if !unscreened.is_empty() {
+            self.give_up_plan().await?;
+        }
+        Ok(!unscreened.is_empty())
+    }
+
     async fn refuse(&mut self, payout: &Payout) -> Result<(), Error> {
         let cancelling = self.call_off(payout).await?;
-        self.save(
-            Some(&cancelling),
-            cancelling.held_in(cancelling.status, REFUSED),
-        );
-        Ok(())
-    }
-}
-
-async fn unheld(
-    db: &mut sqlx::AnyConnection,
-    mut payments: Vec<Payment>,
-) -> Result<Vec<Payment>, Error> {
-    let names = Vec::from_iter(payments.iter().map(mark_of));
-    let marks = sql::find::<HistoryCursor>(db, "id", &names).await?;
-    let held: HashSet<_> = marks.into_iter().map(|mark| mark.id).collect();
-    payments.retain(|payment| !held.contains(&mark_of(payment)));
-    Ok(payments)
-}
-
-impl Write<'_> {
-    /// Those of `payments` that have never been held.
-    pub(super) async fn unheld(&mut self, payments: Vec<Payment>) -> Result<Vec<Payment>, Error> {
-        unheld(&mut self.db, payments).await
-    }
-
-    /// Leaves `payments` unmatched until a person releases or refunds them.
-    pub(super) async fn hold(&mut self, payments: &[Payment]) -> Result<(), Error> {
-        payments
-            .iter()
-            .for_each(|it| self.tell(Kind::DepositHeld, it));
-        self.set_marks(payments.iter().map(mark_of).collect()).await
-    }
-
-    async fn credit(&mut self, payments: Vec<Payment>) -> Result<(), Error> {
-        let references = Vec::from_iter(payments.iter().map(|payment| payment.reference));
-        let found = sql::find::<DepositLink>(&mut self.db, "id", &references).await?;
-        let mut links = found.into_iter().map(|link| (link.id, link)).collect();
-        self.claim(payments, &mut links).await?;
-        let links = Vec::from_iter(links.into_values());
-        sql::put(&mut self.db, &links).await?;
-        let logged = |link| LoggedLink {
-            link,
-            revision: None,
+        let refused = Payout {
+            screening: Some(Screening::Refused),
+            ..cancelling.held_in(cancelling.status, REFUSED)
         };
-        self.entry.links.extend(links.into_iter().map(logged));
+        self.save(Some(&cancelling), refused);
         Ok(())
     }
 }

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
     dates::parse_time,
-    records::{DepositLink, Payment, check_text},
+    records::{DepositLink, DepositStatus, Payment, check_text},
 };
 use jiff::tz::Offset;
 use lantern_protocol::{Address, Reference};
@@ -33,7 +33,7 @@ pub struct Filter {
     /// metadata. Payments and refunds are found only by their whole order.
     /// A search for words reads records until the page is full, so in a large table prefer the exact filters.
     pub q: Option<String>,
-    /// Invoices and payouts with this status.
+    /// Invoices and payouts with this status, and payments with this `deposit_status`.
     pub status: Option<String>,
     /// Payouts of this kind.
     pub kind: Option<String>,
@@ -53,7 +53,7 @@ pub struct Filter {
     pub from: Option<String>,
     /// Payments made before this day or time.
     pub until: Option<String>,
-    /// Invoices that were underpaid, overpaid or paid late, and payments that match nothing, until they are refunded or dismissed.
+    /// Invoices that were underpaid, overpaid or paid late, held deposits, and payments that match nothing, until they are refunded or dismissed.
     #[serde(default)]
     pub attention: bool,
     /// Invoices that are held open past their deadline.
@@ -89,6 +89,8 @@ pub trait Listed: Record {
     /// The condition under which it may need a person's attention, and the column that a dismissal notes.
     const ATTENTION: &str = "false";
     const FIGURE: &str = "amount";
+    /// The condition under which its status is `{}`.
+    const OF_STATUS: &str = "status = {}";
     /// The condition under which its order meets the comparison `{}`.
     const OF_ORDER: &str = "invoice IN (SELECT id FROM invoices WHERE order_id {})";
 
@@ -133,7 +135,9 @@ impl Listed for Invoice {
 
 impl Listed for Payment {
     const IS_NUMBERED: bool = true;
+    const OF_STATUS: &str = "deposit_status = {}";
     const FILTERS: &[&str] = &[
+        "status",
         "order_id",
         "customer",
         "invoice",
@@ -149,11 +153,15 @@ impl Listed for Payment {
         "customer IN {}",
         "(invoice IS NULL AND reference IN {})",
     ];
-    const TEXTS: &[&str] = &["customer"];
+    const TEXTS: &[&str] = &["depositor"];
     const IDS: &[&str] = &["id", "reference"];
 
     async fn concern(&self, books: &Books) -> Result<Option<Concern>, Error> {
         books.payment_concern(self).await
+    }
+
+    fn check_status(status: &str) -> Result<(), Error> {
+        check_name::<DepositStatus>("status", status)
     }
 }
 
@@ -264,6 +272,7 @@ impl Conditions {
                 let value = self.bind(value.as_str());
                 self.terms.push(match column {
                     "order_id" => R::OF_ORDER.replace("{}", &format!("= {value}")),
+                    "status" => R::OF_STATUS.replace("{}", &value),
                     _ => format!("{column} = {value}"),
                 });
             }
@@ -303,6 +312,10 @@ impl Conditions {
             .is_some_and(|kind| kind != "withdrawal")
         {
             self.terms.push("kind <> 'withdrawal'".into());
+        }
+
+        if R::IS_NUMBERED && filter.status.as_ref().is_some_and(|it| it != "allowed") {
+            self.terms.push("deposit_status <> 'allowed'".into());
         }
 
         let is_payout = R::FILTERS.contains(&"pending");
@@ -434,7 +447,9 @@ impl Books {
             // Refills and upkeep are meant to match nothing.
             for own in self.own_accounts() {
                 let own = conditions.bind(own.to_string());
-                conditions.terms.push(format!("sender <> {own}"));
+                conditions
+                    .terms
+                    .push(format!("(sender <> {own} OR deposit_status = 'held')"));
             }
         }
         if let Some(order) = &filter.order_in_any_case {

@@ -13,7 +13,7 @@ use super::{Books, Write, sql};
 use crate::{
     Error, Invoice,
     packed::pack,
-    records::{Payment, StoredBundle},
+    records::{Payment, PaymentKind, StoredBundle},
     send_log::Received,
 };
 use lantern_protocol::{Bundle, Certificate, Inclusion, Millis, Transfer};
@@ -78,7 +78,7 @@ impl Write<'_> {
         }
         let sales = payments.into_iter().filter(|it| it.invoice.is_some());
         let mut sales: HashMap<_, _> = sales.map(|it| (it.slot(), it)).collect();
-        let numbers: Vec<_> = sales.values().map(|payment| payment.number).collect();
+        let numbers: Vec<_> = sales.values().map(|payment| payment.first_number).collect();
         let column = format!("bytes = '{AWAITED}' AND id");
         let awaited = sql::find_numbered::<StoredBundle>(&mut self.db, &column, &numbers).await?;
         let mut awaited: HashSet<_> = awaited.iter().map(|stored| stored.id).collect();
@@ -88,7 +88,7 @@ impl Write<'_> {
             let Some(payment) = sales.get_mut(&sighting.transfer.slot()) else {
                 continue;
             };
-            let id = payment.number;
+            let id = payment.first_number;
             let bundle = awaited.get(&id).and_then(|_| sighting.source.bundle());
             if bundle.is_none() && sighting.issued >= payment.made_at {
                 continue;
@@ -110,6 +110,11 @@ impl Write<'_> {
                     transfers: vec![(sighting.transfer, invoice.is_after_closing(payment.made_at))],
                     bundle,
                     issued: Some(payment.made_at),
+                    first_line: Some(payment.line_number),
+                    refills: (payment.recorded_as == PaymentKind::Refill)
+                        .then(|| payment.id.clone())
+                        .into_iter()
+                        .collect(),
                     returned: Default::default(),
                     unmatched: Default::default(),
                     sequels: Default::default(),

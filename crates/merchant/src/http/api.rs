@@ -214,7 +214,7 @@ pub async fn deposit_links(
 
 /// List and search payments
 ///
-/// Deposits are those with a `customer`. Scope: `read`.
+/// Credited deposits are those with a `customer`. One that waited comes again once it is credited. Scope: `read`.
 #[utoipa::path(
     get, path = "/payments", tag = "Payments", params(Filter),
     responses((status = 200, description = "One page", body = Vec<Payment>)),

@@ -1,7 +1,7 @@
 //! The API for saying that something needs no more attention.
 
 use super::{Answer, Key, Service};
-use crate::{Invoice, Payout, Scope, records::Payment};
+use crate::{Invoice, Payout, records::Payment};
 use axum::{
     Json,
     extract::{Path, State},
@@ -22,7 +22,7 @@ pub async fn dismiss_invoice(
     merchant.dismiss(&caller, &id, None).await.map(Json)
 }
 
-/// Keep an unmatched payment
+/// Keep an unmatched payment, or a held deposit
 ///
 /// It leaves the list for attention. While a refund of it is pending, the answer is `refund_pending`. Scope: `refunds`.
 #[utoipa::path(
@@ -64,8 +64,5 @@ pub async fn release_deposit(
     caller: Key,
     Path(id): Path<String>,
 ) -> Answer<Payment> {
-    caller.needs(&[Scope::Approve])?;
-    let payment: Payment = merchant.look_up(&id).await?;
-    merchant.books.release(&payment.id).await?;
-    merchant.look_up(&id).await.map(Json)
+    merchant.release(&caller, &id).await.map(Json)
 }

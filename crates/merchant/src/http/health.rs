@@ -3,8 +3,10 @@
 use super::{Key, Service, payouts::TreasuryView};
 use crate::{
     Error, Invoice, Merchant, Payout, Scope,
-    books::{HELD, IN_DOUBT, REBOOTED, TreasuryState, lane_start, undismissed},
-    now, webhooks,
+    books::{HELD, IN_DOUBT, REBOOTED, TreasuryState, WAITING_DEPOSITS, lane_start, undismissed},
+    now,
+    records::Payment,
+    webhooks,
 };
 use axum::{
     extract::State,
@@ -29,7 +31,17 @@ const STUCK: &str = "confirmed_at IS NULL AND status IN ('unsigned', 'awaiting_f
     AND (coalesce(sequence, $2) >= $2 OR requested_by IS NOT NULL)";
 
 /// Each gauge that is a count of rows: its name, its help, and its query.
-const COUNTS: [(&str, &str, &str); 6] = [
+const COUNTS: [(&str, &str, &str); 8] = [
+    (
+        "deposits_waiting",
+        "Deposits of which the screen has yet to say anything",
+        "SELECT count(*) FROM payments WHERE deposit_status <> 'allowed' AND deposit_status = 'waiting'",
+    ),
+    (
+        "deposits_held",
+        "Deposits that a person must release, refund or keep",
+        "SELECT count(*) FROM payments WHERE deposit_status <> 'allowed' AND deposit_status = 'held'",
+    ),
     (
         "invoices_open",
         "Invoices that are open",
@@ -107,6 +119,17 @@ fn clock_check(merchant: &Merchant, has_compared: bool) -> (bool, &'static str, 
     (fails, words, "metrics")
 }
 
+/// Fails while a deposit waits that was recorded before `stale`.
+async fn deposits_check(
+    merchant: &Merchant,
+    stale: u64,
+) -> Result<(bool, &'static str, &'static str), Error> {
+    let overdue = format!("WHERE {WAITING_DEPOSITS} AND created_at < $1 LIMIT 1");
+    let found: Vec<Payment> = merchant.books.select(&overdue, &[stale.into()]).await?;
+    let words = "A deposit has waited a minute for the screen.";
+    Ok((!found.is_empty(), words, "payments?status=waiting"))
+}
+
 pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let books = &merchant.books;
     books.follow_table().await?;
@@ -168,6 +191,7 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
             "An invoice is held open past its deadline.",
             "invoices?held=true",
         ),
+        deposits_check(merchant, stale).await?,
         (
             books.waits_for_owner().await?,
             "Payouts wait for a payment by hand. Finish it, or run `lantern cancel`, with the leading instance's wallet.",

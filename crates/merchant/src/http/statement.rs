@@ -10,7 +10,7 @@ use crate::{
     books::PAGE,
     dates::{check_period, parse_offset, parse_time},
     now,
-    records::Payment,
+    records::{Payment, PaymentKind},
     timestamp,
 };
 use axum::{
@@ -97,9 +97,10 @@ struct Statement {
     offset: Offset,
     dated: Dated,
     has_closing: bool,
-    /// The number of the last payment that counts.
+    /// The `first_number` of the last payment that counts.
     last: u64,
     payments: Side<u64>,
+    credits: Side<u64>,
     payouts: Side<String>,
     adjustments: VecDeque<Line>,
     /// The sum of the lines so far.
@@ -203,6 +204,7 @@ pub async fn respond(
         has_closing: balances,
         last,
         payments: Side::starting(from),
+        credits: Side::starting(from),
         payouts: Side::starting(from),
         adjustments: Vec::from_iter(adjustments.into_iter().map(Line::of_adjustment)).into(),
         balance,
@@ -232,7 +234,7 @@ async fn moved_before(
 ) -> Result<i128, Error> {
     let books = &merchant.books;
     let [paid_in, paid_out] = dated.columns();
-    let payments = format!("WHERE {paid_in} < $1 AND number <= $2");
+    let payments = format!("WHERE {paid_in} < $1 AND first_number <= $2");
     let payouts = format!("WHERE confirmed_at IS NOT NULL AND {paid_out} < $1");
     let received = books
         .sum::<Payment>(&payments, &[time.into(), last.into()])
@@ -248,8 +250,8 @@ impl Statement {
         let [paid_in, paid_out] = dated.columns();
         if let Some((time, number)) = self.payments.wanted() {
             let clause = format!(
-                "WHERE ({paid_in}, number) > ($1, $2) AND {paid_in} < $3 AND number <= $4 \
-                 ORDER BY {paid_in}, number LIMIT {PAGE}"
+                "WHERE ({paid_in}, line_number) > ($1, $2) AND {paid_in} < $3 AND first_number <= $4 \
+                 ORDER BY {paid_in}, line_number LIMIT {PAGE}"
             );
             let values = [
                 json!(time),
@@ -258,10 +260,26 @@ impl Statement {
                 json!(self.last),
             ];
             for payment in merchant.books.select::<Payment>(&clause, &values).await? {
-                self.payments.after = Some((dated.payment(&payment), payment.number));
+                self.payments.after = Some((dated.payment(&payment), payment.line_number));
                 self.payments
                     .read
-                    .push_back(Line::of_payment(merchant, payment, dated));
+                    .push_back(Line::of_payment(payment, dated));
+            }
+        }
+        if let (Some((time, number)), Dated::Recorded) = (self.credits.wanted(), dated) {
+            let clause = format!(
+                "WHERE credited_at IS NOT NULL AND (credited_at, line_number) > ($1, $2) AND credited_at < $3 \
+                 AND first_number <= $4 ORDER BY credited_at, line_number LIMIT {PAGE}"
+            );
+            let values = [
+                json!(time),
+                json!(number),
+                json!(self.until),
+                json!(self.last),
+            ];
+            for deposit in merchant.books.select::<Payment>(&clause, &values).await? {
+                self.credits.after = deposit.credited_at.map(|time| (time, deposit.line_number));
+                self.credits.read.extend(Line::of_credit(deposit));
             }
         }
         if let Some((time, id)) = self.payouts.wanted() {
@@ -284,6 +302,7 @@ impl Statement {
     fn next_line(&mut self) -> Option<Line> {
         let sides = [
             &mut self.payments.read,
+            &mut self.credits.read,
             &mut self.adjustments,
             &mut self.payouts.read,
         ];
@@ -369,16 +388,35 @@ impl Line {
         Self::of_balance("adjustment", Some(time), amount)
     }
 
-    fn of_payment(merchant: &Merchant, payment: Payment, dated: Dated) -> Self {
+    fn of_payment(payment: Payment, dated: Dated) -> Self {
+        let kind = match dated {
+            Dated::Made => payment.kind(),
+            Dated::Recorded => payment.recorded_as,
+        };
         Self {
             time: Some(dated.payment(&payment)),
-            kind: payment_kind(merchant, &payment),
+            kind: kind.into(),
             id: payment.id,
             invoice: payment.invoice,
             counterparty: Some(payment.sender),
             amount: payment.amount.into(),
-            customer: payment.customer,
+            customer: payment.customer.filter(|_| kind == PaymentKind::Deposit),
         }
+    }
+
+    /// The two lines that make a deposit of what was recorded as something else. The first line never changes.
+    fn of_credit(deposit: Payment) -> [Self; 2] {
+        let time = deposit.credited_at;
+        let first = Self::of_payment(deposit.clone(), Dated::Recorded);
+        let (amount, credited) = (-first.amount, Self::of_payment(deposit, Dated::Made));
+        [
+            Self {
+                time,
+                amount,
+                ..first
+            },
+            Self { time, ..credited },
+        ]
     }
 
     fn of_payout(payout: Payout, dated: Dated) -> Self {
@@ -391,19 +429,5 @@ impl Line {
             amount: -i128::from(payout.amount),
             customer: payout.customer,
         }
-    }
-}
-
-/// What the statement calls `payment`.
-pub fn payment_kind(merchant: &Merchant, payment: &Payment) -> &'static str {
-    let cold = merchant.config.cold.as_ref();
-    if payment.customer.is_some() {
-        "deposit"
-    } else if cold.is_some_and(|cold| cold.account == payment.sender) {
-        "refill"
-    } else if payment.sender == merchant.config.account {
-        "upkeep"
-    } else {
-        "payment"
     }
 }

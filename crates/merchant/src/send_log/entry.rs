@@ -4,7 +4,7 @@ use super::chain;
 use crate::{
     Invoice, Payout,
     packed::Undelivered,
-    records::{DepositLink, PayoutBundle, Totals, Treasury},
+    records::{DepositLink, Payment, PaymentKind, PayoutBundle, Totals, Treasury},
 };
 use lantern_protocol::{Millis, SignedTransfer, Transfer};
 use serde::{Deserialize, Serialize};
@@ -113,7 +113,12 @@ pub struct Received {
     /// The customers whose withdrawals some of them return, by the payment's id.
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub returned: std::collections::BTreeMap<String, String>,
-    /// The ids of those that had a reference, and matched nothing. A link that comes later does not make them deposits.
+    /// The `line_number` of the first. Logs from before version 8 of the books lack it, and `refills`.
+    pub first_line: Option<u64>,
+    /// The ids of those that came from the cold account.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub refills: BTreeSet<String>,
+    /// The ids of those that had a reference, and matched nothing or had to wait. Only a mark credits one of these.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unmatched: BTreeSet<String>,
     /// The ids of those that followed other payments of their invoices, and left those paid.
@@ -122,6 +127,26 @@ pub struct Received {
     /// Whether it is a second receipt, which showed that a late payment was in time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dates_again: bool,
+}
+
+impl Received {
+    /// Gives `payment`, which is at `index` among these, the line that it had.
+    pub fn restore_line(&self, index: usize, payment: &mut Payment) {
+        payment.created_at = self.recorded_at;
+        let Some(first) = self.first_line else {
+            return;
+        };
+        payment.line_number = first + index as u64;
+        if matches!(
+            payment.recorded_as,
+            PaymentKind::Payment | PaymentKind::Refill
+        ) {
+            payment.recorded_as = match self.refills.contains(&payment.id) {
+                true => PaymentKind::Refill,
+                false => PaymentKind::Payment,
+            };
+        }
+    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

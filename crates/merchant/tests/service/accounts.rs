@@ -79,8 +79,8 @@ async fn a_statement_of_many_pages_has_each_line_once_and_in_order() {
     // Three to a second, so that pages end among equal times. Later payments were made earlier.
     let counted = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2500)";
     shop.execute(&format!(
-        "{counted} INSERT INTO payments (id, number, sender, amount, refunded, refunding, reference, created_at, made_at)
-         SELECT id || i, number + i, sender, '' || i, '0', '0', reference, created_at, 1583064000000 - i / 3 * 1000
+        "{counted} INSERT INTO payments (id, number, first_number, line_number, sender, amount, refunded, refunding, reference, created_at, made_at)
+         SELECT id || i, number + i, number + i, number + i, sender, '' || i, '0', '0', reference, created_at, 1583064000000 - i / 3 * 1000
          FROM payments, n;
          {counted} INSERT INTO payouts (id, kind, status, recipient, amount, reference, metadata, created_at, confirmed_at)
          SELECT substr(id, 1, 27) || (10000 + i), kind, status, recipient, '' || i, reference, metadata, created_at,

@@ -793,7 +793,7 @@ async fn an_absent_instance_that_returns_is_waited_for_again() {
     shop.stop().await;
     shop.move_to("b");
     drop(shop.merchant().await.unwrap());
-    shop.execute("UPDATE old_instances o SET logged = n.logged FROM instances n WHERE o.id = n.id AND o.id LIKE 'b-%'")
+    shop.execute("UPDATE old_instances o SET logged_below = n.logged_below FROM instances n WHERE o.id = n.id AND o.id LIKE 'b-%'")
         .await;
     shop.share_log("b", "a");
     shop.start_apart("a").await;
@@ -1106,7 +1106,8 @@ async fn what_only_a_deleted_file_of_the_log_held_is_not_denied() {
 
     // The log goes on in its second file.
     shop.stop().await;
-    shop.execute("UPDATE instances SET logged = 4194304").await;
+    shop.execute("UPDATE instances SET logged_below = 4194304")
+        .await;
     shop.start().await;
     let kept = shop.invoice(900).await;
     shop.go_back_to(backup).await;
@@ -1666,7 +1667,7 @@ async fn an_old_disk_does_not_bring_back_an_absence() {
     shop.move_to("b");
     drop(shop.merchant().await.unwrap());
     assert!(!shop.has_noted_absence("b", "a"));
-    shop.execute("UPDATE old_instances o SET logged = n.logged FROM instances n WHERE o.id = n.id AND o.id LIKE 'b-%'")
+    shop.execute("UPDATE old_instances o SET logged_below = n.logged_below FROM instances n WHERE o.id = n.id AND o.id LIKE 'b-%'")
         .await;
     shop.share_log("b", "a");
     shop.start_apart("a").await;

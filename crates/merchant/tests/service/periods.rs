@@ -18,7 +18,7 @@ impl Shop {
     }
 
     /// The statement as it comes if nobody chooses its dates, once it is given.
-    async fn default_statement_until(&self, time: u64) -> String {
+    pub async fn default_statement_until(&self, time: u64) -> String {
         let until = jiff::Timestamp::from_millisecond(time as i64).unwrap();
         let path = format!("/v1/statement.csv?balances=true&until={until}");
         eventually(async || Some(self.text(&path).await).filter(|it| it.contains(",closing,")))
@@ -26,7 +26,7 @@ impl Shop {
     }
 
     /// The type and the record of each event.
-    async fn news(&self) -> Vec<[Value; 2]> {
+    pub async fn news(&self) -> Vec<[Value; 2]> {
         let events = eventually(async || self.get("/v1/events").await.as_array().cloned()).await;
         events
             .iter()

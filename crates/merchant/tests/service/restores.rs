@@ -84,7 +84,8 @@ impl Shop {
     async fn lasting(&self, list: &str) -> Value {
         let mut records = self.get(list).await;
         for record in records.as_array_mut().unwrap() {
-            record.as_object_mut().unwrap().remove("number");
+            let fields = record.as_object_mut().unwrap();
+            fields.retain(|name, _| name != "number" && name != "first_number");
         }
         records
     }

@@ -94,7 +94,7 @@ impl Shop {
                     .await;
             for mut record in page {
                 // Numbers leap at a restore, and the links hold this run's port.
-                let changing = ["number", "checkout_url", "payment_link"];
+                let changing = ["number", "first_number", "checkout_url", "payment_link"];
                 record
                     .as_object_mut()
                     .unwrap()

@@ -182,6 +182,10 @@ async fn perform(
                 .await?;
             return Ok(format!("payments/{}", payment.id));
         }
+        Verb::Release => {
+            let deposit = merchant.release(caller, &form.id).await?;
+            return Ok(format!("payments/{}", deposit.id));
+        }
         Verb::CancelInvoice => {
             let invoice = merchant.cancel_invoice(caller, &form.id).await?;
             if invoice.status == Status::Paid {

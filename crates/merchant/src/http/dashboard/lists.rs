@@ -18,6 +18,7 @@ use reqwest::Url;
 pub const ROWS_IN_A_LIST: usize = 50;
 
 const INVOICE_STATUSES: &[&str] = &["open", "paid", "expired"];
+const DEPOSIT_STATUSES: &[&str] = &["waiting", "allowed", "held", "released", "kept", "refunded"];
 const PAYOUT_STATUSES: &[&str] = &[
     "awaiting_approval",
     "awaiting_funds",
@@ -75,7 +76,7 @@ pub async fn list(
         "payments" => (
             page_of::<Payment>(merchant, &filter).await?,
             "Order, sender, customer or id",
-            &[][..],
+            DEPOSIT_STATUSES,
         ),
         "deposit-links" => (
             page_of::<DepositLink>(merchant, &filter).await?,
@@ -108,7 +109,7 @@ pub async fn list(
             statuses,
             attention: match section {
                 "invoices" => Some(("Only underpaid, overpaid or late", filter.attention)),
-                "payments" => Some(("Only unmatched", filter.attention)),
+                "payments" => Some(("Only unmatched or held", filter.attention)),
                 _ => None,
             },
             period: (section == "payments").then(|| {

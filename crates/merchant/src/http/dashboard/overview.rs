@@ -180,7 +180,7 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
         ),
         with_all(
             Table::of(
-                "Unmatched payments",
+                "Unmatched payments and held deposits",
                 merchant,
                 &books.list::<Payment>(&attention).await?,
             )

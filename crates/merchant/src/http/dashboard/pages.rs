@@ -3,7 +3,7 @@
 use super::{
     HOME, Verb,
     lists::{ROWS_IN_A_LIST, continued_in, is_second_key, newest, table_of},
-    view::{Action, Cell, Notice, Page, invoice_badge, invoice_name, payout_badge},
+    view::{Action, Cell, Notice, Page, invoice_badge, invoice_name, payment_badge, payout_badge},
 };
 use crate::{
     Error, Exception, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Status, Vouched,
@@ -11,7 +11,7 @@ use crate::{
     caller::Caller,
     orders::scope_of,
     owed::{OddMoney, left_to_refund, refund_basis},
-    records::{DepositLink, Metadata, Payment},
+    records::{DepositLink, DepositStatus, Metadata, Payment},
 };
 use lantern_client::format_amount;
 use lantern_protocol::Reference;
@@ -96,8 +96,15 @@ impl<'a> Refundable<'a> {
             left.into()
         };
         let decimals = merchant.client.network().genesis().decimals;
+        let (extent, debit) = match payment.deposit_status {
+            Some(DepositStatus::Held) => ("Only all", ""),
+            _ if payment.customer.is_some() => {
+                ("Up to", " It is credited, so debit its customer too.")
+            }
+            _ => ("Up to", ""),
+        };
         let explanation = format!(
-            "Up to {} can go back to {}. It cannot be undone.",
+            "{extent} {} can go back to {}. It cannot be undone.{debit}",
             merchant.money(left.into()),
             payment.sender
         );
@@ -110,7 +117,8 @@ impl<'a> Refundable<'a> {
             basis: refund_basis(payment, self.invoice, &self.forgotten, self.dismissal),
             ..Action::new(Verb::Refund, &payment.id, label, explanation)
         };
-        let is_closed = self.invoice.is_none_or(|it| it.status != Status::Open);
+        let is_closed = self.invoice.is_none_or(|it| it.status != Status::Open)
+            && payment.deposit_status != Some(DepositStatus::Waiting);
         let may = caller.has(Scope::Refunds) && merchant.wallet.is_some();
         Ok((left > 0 && is_closed && may).then_some(form))
     }
@@ -226,6 +234,39 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
     })
 }
 
+/// The button that credits `payment`, if it is a held deposit and whole, and `caller` may.
+fn release(
+    merchant: &Merchant,
+    caller: &Caller,
+    payment: &Payment,
+    forgotten: &[Payout],
+) -> Option<Action> {
+    let is_held = payment.deposit_status == Some(DepositStatus::Held);
+    let may = is_held
+        && left_to_refund(payment, forgotten) == payment.amount
+        && caller.has(Scope::Approve);
+    let customer = payment.depositor.as_ref().filter(|_| may)?;
+    let amount = merchant.money(payment.amount.into());
+    let explanation = format!("{amount} is credited to {customer}. It cannot be undone.");
+    Some(Action::new(
+        Verb::Release,
+        &payment.id,
+        "Release",
+        explanation,
+    ))
+}
+
+fn deposit_notice(payment: &Payment) -> Option<Notice> {
+    let text = match payment.deposit_status? {
+        DepositStatus::Waiting => "It is not credited yet, because the screen has yet to allow it.",
+        DepositStatus::Held => {
+            "It is held, and not credited. Releasing it takes a key with the scope approve."
+        }
+        _ => return None,
+    };
+    Some(Notice::new(text, HOME))
+}
+
 pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
     let payment: Payment = merchant.look_up(id).await?;
     let its_own = Filter {
@@ -243,7 +284,7 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
     let refund = refundable
         .form(merchant, caller, &payment, "Refund")
         .await?;
-    let is_kept = invoice.is_none() && refundable.dismissal > 0;
+    let is_kept = invoice.is_none() && merchant.books.is_kept(&payment).await?;
     let kept = if is_kept {
         left_to_refund(&payment, &refundable.forgotten)
     } else {
@@ -256,7 +297,13 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         .pop();
     let concern = payment.concern(&merchant.books).await?;
     let concern = concern.filter(|_| payment.refunding == 0);
-    let customer = payment.customer.as_ref().map(Cell::text);
+    let mut keep = dismissal(caller, Verb::KeepPayment, concern);
+    if let (Some(keep), Some(customer)) = (&mut keep, &payment.depositor) {
+        keep.explanation =
+            format!("The shop keeps it, and {customer} can never be credited with it.");
+    }
+    let release = release(merchant, caller, &payment, &refundable.forgotten);
+    let customer = payment.depositor.as_ref().map(Cell::text);
     let facts = Facts::default()
         .with("From", Cell::code(payment.sender))
         .with(
@@ -284,6 +331,7 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         .with_kept(merchant, kept.into())
         .with("Made", Cell::time(payment.made_at))
         .with("Recorded", Cell::time(payment.created_at))
+        .with("Credited", payment.credited_at.map(Cell::time))
         .with("Reference", Cell::code(payment.reference))
         .with("Id", Cell::code(&payment.id));
     let refunds = continued_in(
@@ -294,12 +342,16 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
 
     Ok(Page {
         section: Some("payments"),
-        eyebrow: "Payment",
+        eyebrow: if payment.depositor.is_some() {
+            "Deposit"
+        } else {
+            "Payment"
+        },
         title: merchant.money(payment.amount.into()),
-        actions: refund
-            .into_iter()
-            .chain(dismissal(caller, Verb::KeepPayment, concern))
-            .collect(),
+        badges: vec![payment_badge(merchant, &payment).await?],
+        is_live: payment.deposit_status == Some(DepositStatus::Waiting),
+        notices: Vec::from_iter(deposit_notice(&payment)),
+        actions: [release, refund, keep].into_iter().flatten().collect(),
         facts: facts.0,
         tables: Vec::from_iter((!refunds.rows.is_empty()).then_some(refunds)),
         ..Page::default()

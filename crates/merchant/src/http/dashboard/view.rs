@@ -4,9 +4,8 @@ use super::{HOME, session::Session};
 use crate::{
     Error, Invoice, Merchant, Payout, PayoutStatus, Status,
     books::ID_START,
-    http::statement::payment_kind,
     owed::OddMoney,
-    records::{DepositLink, Payment},
+    records::{DepositLink, DepositStatus, Payment, PaymentKind},
 };
 use askama::Template;
 use lantern_protocol::{Millis, Reference};
@@ -113,6 +112,7 @@ impl Action {
                 Verb::Approve | Verb::PayAnyway => "Approve and send",
                 Verb::MarkPaid => "Mark as paid",
                 Verb::CancelInvoice | Verb::CancelPayout => "Yes, cancel it",
+                Verb::Release => "Release and credit",
                 Verb::Halt => "Halt now",
                 Verb::KeepInvoice | Verb::KeepPayment => "Yes, keep it",
                 Verb::AcceptHold => "Accept",
@@ -286,6 +286,23 @@ pub fn invoice_badge(invoice: &Invoice, odd_money: OddMoney) -> Cell {
     }
 }
 
+pub async fn payment_badge(merchant: &Merchant, payment: &Payment) -> Result<Cell, Error> {
+    let is_unmatched = payment.kind() == PaymentKind::Payment && payment.invoice.is_none();
+    Ok(match payment.deposit_status {
+        _ if payment.refunded == payment.amount => Cell::badge("refunded", "badge"),
+        Some(status @ DepositStatus::Waiting) => Cell::badge(status, "badge busy"),
+        Some(status @ DepositStatus::Held) => Cell::badge(status, "badge warn"),
+        Some(status @ (DepositStatus::Kept | DepositStatus::Refunded)) => {
+            Cell::badge(status, "badge")
+        }
+        _ if is_unmatched && merchant.books.is_kept(payment).await? => Cell::badge("kept", "badge"),
+        _ if is_unmatched => Cell::badge("unmatched", "badge warn"),
+        _ if payment.refunded > 0 => Cell::badge("partly_refunded", "badge good"),
+        Some(status @ DepositStatus::Released) => Cell::badge(status, "badge good"),
+        _ => Cell::badge("received", "badge good"),
+    })
+}
+
 pub fn payout_badge(payout: &Payout) -> Cell {
     let style = match payout.status {
         PayoutStatus::Confirmed => "badge good",
@@ -332,21 +349,15 @@ impl Row for Payment {
     }
 
     async fn cells(&self, merchant: &Merchant, order: Option<&str>) -> Result<Vec<Cell>, Error> {
-        let kind = match payment_kind(merchant, self) {
-            "payment" if self.invoice.is_some() => "sale",
-            kind => kind,
+        let kind = match self.kind() {
+            _ if self.depositor.is_some() => "deposit",
+            PaymentKind::Payment if self.invoice.is_some() => "sale",
+            kind => kind.into(),
         };
-        let status = match kind {
-            _ if self.refunded > 0 && self.refunded == self.amount => {
-                Cell::badge("refunded", "badge")
-            }
-            "payment" => Cell::badge("unmatched", "badge warn"),
-            _ if self.refunded > 0 => Cell::badge("partly_refunded", "badge good"),
-            _ => Cell::badge("received", "badge good"),
-        };
+        let status = payment_badge(merchant, self).await?;
         Ok(vec![
             kind_for(kind, order).link("payments", &self.id),
-            self.customer
+            self.depositor
                 .as_ref()
                 .map_or_else(|| Cell::short(self.sender), Cell::text),
             Cell::time(self.made_at),
@@ -419,6 +430,7 @@ pub enum Verb {
     CloseLine,
     KeepInvoice,
     KeepPayment,
+    Release,
     AcceptHold,
     CancelPayout,
     Halt,

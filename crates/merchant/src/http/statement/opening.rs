@@ -36,7 +36,7 @@ impl Opening {
         if is_for_balance {
             let (totals, is_exact) = checked_totals(merchant, READ_TIMEOUT).await?;
             is_exact.then_some(()).ok_or(Error::CatchingUp)?;
-            last = totals.era + totals.payments;
+            last = totals.last_payment_number();
             let since = match dated {
                 Dated::Made => 0,
                 Dated::Recorded => now().max(history.last().map_or(0, |it| it.since)),
