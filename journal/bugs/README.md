@@ -1002,3 +1002,55 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5801](Z5801-an-ended-statement-changes.md) | 1 | An ended statement changes | Fixed |
 | [Z5805](Z5805-a-follower-misses-screened-deposits.md) | 1 | With a screen, a follower of `payments?after=` misses deposits | Fixed |
 | [Z7160](Z7160-an-old-leader-lets-all-past-a-new-screen.md) | 1 | While instances restart in turn to gain a screen, the old leader lets everything past it | Fixed |
+| [Z5100](Z5100-one-liar-ends-all-rosters.md) | 2 | Among four, a liar that reports a far turn once to a rebooted peer can stop every later roster | Open |
+| [Z5101](Z5101-a-damaged-blob-after-a-new-key.md) | 2 | A validator with a damaged blob stays `loading` if its folder lacks a roster that changed a key | Open |
+| [Z6001](Z6001-packaged-services-forget-rosters.md) | 2 | Packaged services cannot save rosters, so after a restart they know only the committees in their folder | Open |
+| [Z5304](Z5304-an-indexer-sets-sound-rows-aside.md) | 2 | An indexer that restarts with a stale folder takes newer committees' receipts for damage | Open |
+| [Z5102](Z5102-an-open-stream-outlasts-a-new-key.md) | 3 | A stream that is open as a key changes takes a stale client's transfers, with no 426 | Open |
+| [Z5104](Z5104-nobody-gives-a-retired-short-key.md) | 3 | A new till cannot verify a short receipt that a retired key signed | Open |
+| [Z5105](Z5105-a-newcomer-is-accused.md) | 3 | A newcomer is shown as having signed twice if its predecessor did, and its own lie goes unrecorded | Open |
+| [Z5305](Z5305-revoke-on-an-unmounted-volume.md) | 3 | `roster revoke` succeeds while the store's volume is unmounted, and the draft then opens | Open |
+| [Z7043](Z7043-a-restore-brings-back-an-approval.md) | 3 | A backup that is put back with no `recover` brings back a revoked approval | Open |
+| [Z7047](Z7047-a-new-key-forgets-its-volume.md) | 3 | A new key that is made on the store's volume does not guard against its being unmounted | Open |
+| [Z5308](Z5308-a-retired-validator-asks-for-trust.md) | 3 | A retired validator tells its operator to run `lantern trust` | Open |
+| [Z5309](Z5309-a-newcomer-never-writes-its-vault.md) | 3 | A newcomer copies nothing to a new vault's folder, and fills up | Open |
+| [Z5106](Z5106-giving-way-to-a-dead-standby.md) | 3 | A validator gives way to a standby that is dead, until it is restarted | Open |
+| [Z5615](Z5615-chown-looks-like-a-restore.md) | 3 | `chown -R` on an anchor's files counts as a restore, and costs a recovery | Open |
+| [Z5103](Z5103-earliest-denies-a-kept-receipt.md) | 3 | `?earliest=true` says 410 once `f + 1` validators lack a receipt that others keep | Open |
+| [Z5210](Z5210-a-keyring-cannot-cancel.md) | 3 | A keyring's payment cannot be cancelled as its guide says | Open |
+| [Z7027](Z7027-a-missing-file-ends-a-replacement.md) | 3 | With the ceremony's file missing, `holder join` calls a replacement done, and the leaver can still sign | Open |
+| [Z7028](Z7028-two-of-three-cannot-sign.md) | 3 | A shared account that is funded before its ceremony's last lap is lost with one holder and the file | Open |
+| [Z5215](Z5215-one-gateway-stalls-a-keyring.md) | 3 | One hostile gateway holds a keyring's payments up for over 20 s | Open |
+| [Z5004](Z5004-a-dead-gateway-stalls-a-beaten-run.md) | 3 | Beside a dead gateway, payouts stop for 30 s once another copy of the key takes a slot | Open |
+| [Z5006](Z5006-a-hung-gateway-costs-five-seconds.md) | 3 | One hung gateway costs each payment 4 to 6 s, if the account is on two devices | Open |
+| [Z5007](Z5007-a-dead-indexer-holds-up-a-keyring.md) | 3 | One dead indexer holds up a restored keyring for over 30 s | Open |
+| [Z7021](Z7021-a-failed-hsm-keeps-the-lead.md) | 2 | A shop's instance whose HSM has failed keeps the lead, so no payout goes | Open |
+| [Z7044](Z7044-a-restore-across-an-upgrade-stops-the-shop.md) | 2 | If books from before an upgrade are restored under a running shop, it refuses everything until it is restarted | Open |
+| [Z7045](Z7045-ready-while-it-refuses-every-write.md) | 3 | A shop's `/ready` can be 200 while it refuses every write | Open |
+| [Z7046](Z7046-an-archive-misses-receipts-in-silence.md) | 3 | An archive that has missed receipts does not say so | Open |
+| [Z7048](Z7048-two-users-cannot-share-a-vault.md) | 3 | Validators that run as different users cannot share a vault's folder, and one fills up | Open |
+| [Z7042](Z7042-one-key-for-every-bucket.md) | 3 | An indexer uses one pair of keys for every bucket, even a public one | Open |
+| [Z7026](Z7026-a-power-cut-looks-like-a-new-disk.md) | 3 | After a power cut under ClickHouse, an indexer checks every row, and gives no statements meanwhile | Open |
+| [Z7040](Z7040-a-reload-ends-the-unit.md) | 2 | A reload just after a start ends the service for good | Fixed |
+| [Z7041](Z7041-an-absent-vault-keeps-the-unit-down.md) | 2 | A packaged validator stays down if it starts while its vault's volume is away | Fixed |
+| [Z5500](Z5500-a-dip-is-treated-as-an-overload.md) | 2 | A dip of a few seconds in one validator is treated as an overload, so payments wait twice as long, or more | Open |
+| [Z5704](Z5704-split-breaks-p5.md) | 2 | The scenario `split` breaks P5 | Open |
+| [Z5501](Z5501-half-the-rules-thread-does-other-work.md) | 2 | Reads take a quarter of a slow validator's capacity | Open |
+| [Z5503](Z5503-finishing-has-no-share.md) | 2 | Under attack, finishing takes up to a third of a slow validator's capacity | Open |
+| [Z5502](Z5502-far-gateways-wait-longest.md) | 3 | After a dip, far gateways and busy senders wait longest | Open |
+| [Z5504](Z5504-a-strangers-batch-is-checked-and-refused.md) | 3 | A stranger's batch is verified before it is refused | Open |
+| [Z5505](Z5505-liars-queues-are-read-slowly.md) | 3 | Liars' queues are still read minutes after an attack, though no payment waits | Open |
+| [Z5507](Z5507-early-copies-fill-the-windows.md) | 3 | Early copies of transfers fill gateways' windows as an outage begins | Open |
+| [Z5508](Z5508-solo-can-hang.md) | 3 | The lab's `solo` can hang after a backlog | Open |
+| [KN16](KN16-slower-than-0.2.0.md) | 3 | With its safe defaults, this release is slower than 0.2.0 among ten validators | Open |
+| [KN2](KN2-two-standbys-and-a-trust.md) | 1 | If two standbys start at once, a true `trust` can undo a takeover | Open |
+| [KN7](KN7-a-reboot-and-a-lost-disk-among-four.md) | 2 | One reboot and one lost disk among four wait for an operator, though all answer | Open |
+| [KN8](KN8-a-damaged-record-is-listed-and-never-served.md) | 2 | A damaged record from before a private snapshot may be listed and never served | Open |
+| [KN9](KN9-starved-validators-never-recovered.md) | 2 | With a fourteenth of a core for each validator, a network never recovered | Open |
+| [KN10](KN10-new-keys-delay-payments.md) | 2 | While 33 keys changed at full size, p99 was 21 s | Open |
+| [KN14](KN14-liars-shorten-a-rosters-turn.md) | 3 | Liars can shorten the turn in which a quorum must sign a roster to seconds | Open |
+| [KN18](KN18-what-a-change-of-keys-leaves-behind.md) | 3 | A folder with only the genesis reaches no validator once all keys have changed, and a newcomer inherits `shun` | Open |
+| [KN11](KN11-liars-feeds-stop-votes.md) | 2 | Liars' feeds can fill a log between two checkpoints, with no withholder | Open |
+| [KN13](KN13-a-shared-vault-stops-payments.md) | 3 | An outage of a vault that over `f` validators share stops payments once they are full | Open |
+| [KN12](KN12-anyone-can-hold-up-a-backend.md) | 2 | Anyone can hold up a backend's transfers for 30 s by sending them first, and liars can hold up catching up while `f` are silent | Open |
+| [KN17](KN17-a-payout-took-31-seconds.md) | 3 | On an overloaded machine, a payout file took 30.9 s | Open |
