@@ -63,6 +63,10 @@ fn show(network: &Network, closing: &str, out: Output) {
         prose += &format!("\n  validator {id:<4}{} {:?}", member.key, member.name);
     }
 
+    if genesis.is_founded_again() {
+        let former = genesis.epoch as u32 >> 4;
+        prose += &format!("\n  founded again after the network whose id begins {former:07x}");
+    }
     if !network.thaws() {
         prose += "\n  thawing       OFF, until a roster switches it on";
     }

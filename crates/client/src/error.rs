@@ -119,6 +119,15 @@ pub enum Error {
     )]
     MayBeHeld(u64),
     #[error(
+        "this folder signed {count} of these payments, from {first:?} to {last:?}, before the network was founded again. \
+         The opening balances have each of those whose receipt was gathered. Nothing new was signed"
+    )]
+    SignedBeforeFounding {
+        count: usize,
+        first: String,
+        last: String,
+    },
+    #[error(
         "{0} has timed out or was left for a till to send, and may still go through; nothing was signed. Send it \
          with `lantern finish`, or call it off with `lantern cancel`"
     )]
@@ -354,6 +363,7 @@ impl Error {
             | Self::MayBeRetyped(_)
             | Self::MayBeRenamed(_)
             | Self::LooksPaid { .. }
+            | Self::SignedBeforeFounding { .. }
             | Self::Ambiguous { .. } => "unsure",
             Self::SlotTaken(_) => "slot_taken",
             Self::Invalid(_)

@@ -7,6 +7,7 @@
 
 mod accounts;
 mod batches;
+mod carried;
 mod deposits;
 mod follow;
 mod inbox;
@@ -99,8 +100,10 @@ impl Keyring {
         let path = |name| folder.join(format!("keyring-{}-{name}", network.id()));
         let owner = branch.key(0).address();
         let (outbox, ()) = Store::open(&path("outbox.sqlite"), owner, outbox::SCHEMA, |_| Ok(()))?;
+        let carried = carried::find(&folder, network)?;
         let load = |db: &_| {
             inbox::upgrade(db)?;
+            carried::add(db, &carried)?;
             Ok((inbox::opened(db)?, inbox::held_sums(db)?))
         };
         let (inbox, (opened, held)) =

@@ -8,6 +8,7 @@ mod amount;
 mod client;
 mod column;
 mod error;
+mod former;
 mod keyring;
 mod link;
 mod reserves;

@@ -41,7 +41,7 @@ impl Merchant {
         {
             return Ok(true);
         }
-        let id = [Payment::id_of(receipt.transfer().slot()).into()];
+        let id = [self.books.payment_ids.of(receipt.transfer().slot()).into()];
         let known: Vec<Payment> = self.books.select("WHERE id = $1", &id).await?;
         Ok(!known.is_empty())
     }
@@ -54,7 +54,7 @@ impl Merchant {
             return Err(Error::CatchingUp);
         }
         let payment: Payment = self
-            .look_up(&Payment::id_of(receipt.transfer().slot()))
+            .look_up(&self.books.payment_ids.of(receipt.transfer().slot()))
             .await?;
         if let Ok(Ok(_)) = timeout(AT_ONCE, self.client.deliver(receipt)).await {
             self.books.note_delivered(&payment.id).await?;

@@ -34,6 +34,7 @@ mod links;
 mod orders;
 mod owed;
 mod packed;
+mod payment_ids;
 mod payout;
 mod private_file;
 mod proof;

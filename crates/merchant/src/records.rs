@@ -91,7 +91,7 @@ pub enum PaymentKind {
 /// A certified transfer to the merchant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Payment {
-    /// Its slot, as `sender-sequence`. At most one transfer is ever certified for a slot.
+    /// Its slot, as `sender-sequence`. On a network that was founded again, `-` and the start of its id follow. No id ever names two transfers.
     pub id: String,
     /// Its place among the payments. Numbers only rise, and leap at each restart or restore. A deposit that is credited
     /// after it was recorded then gets a new one.
@@ -137,21 +137,22 @@ pub struct Payment {
 impl Payment {
     /// The slot that its id names.
     pub(crate) fn slot(&self) -> Slot {
-        let sequence = self.id.rsplit('-').next().and_then(|it| it.parse().ok());
+        let sequence = self.id.split('-').nth(1).and_then(|it| it.parse().ok());
         Slot {
             sender: self.sender,
-            sequence: sequence.expect("an id ends in a sequence"),
+            sequence: sequence.expect("an id has a sequence"),
         }
     }
 
-    /// The id of the payment in `slot`.
+    /// The id of the payment in `slot`, unless the network was founded again. The service asks its `PaymentIds`.
     pub fn id_of(slot: Slot) -> String {
         format!("{}-{}", slot.sender, slot.sequence)
     }
 
     /// The slot that `id` names, in whatever case it is written.
     pub(crate) fn slot_of(id: &str) -> Option<Slot> {
-        let (sender, sequence) = id.split_once('-')?;
+        let mut parts = id.split('-');
+        let (sender, sequence) = (parts.next()?, parts.next()?);
         Some(Slot {
             sender: sender.parse().ok()?,
             sequence: sequence.parse().ok()?,

@@ -28,7 +28,7 @@ impl Merchant {
         if let Ok(receipt) = receipt
             && let Err(error) = self.client.deliver(&receipt).await
         {
-            let id = Payment::id_of(receipt.transfer().slot());
+            let id = self.books.payment_ids.of(receipt.transfer().slot());
             tracing::warn!("transfer {id} is yet to be delivered: {error}");
         }
     }

@@ -46,7 +46,11 @@ async fn listed(merchant: &Merchant) -> Result<Skipped, Error> {
 
 /// The books' payments in `slots`.
 async fn recorded(merchant: &Merchant, slots: &BTreeSet<Slot>) -> Result<Vec<Payment>, Error> {
-    let ids: Vec<_> = slots.iter().copied().map(Payment::id_of).collect();
+    let ids: Vec<_> = slots
+        .iter()
+        .copied()
+        .map(|slot| merchant.books.payment_ids.of(slot))
+        .collect();
     merchant.books.find(&ids).await
 }
 

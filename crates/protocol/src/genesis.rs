@@ -1,6 +1,6 @@
 //! The genesis: the committee, the opening balances and the parameters. Its hash is the network's id.
 
-use crate::{Member, Millis, Protocol, State, decimal, text::Amount};
+use crate::{Digest, Member, Millis, Protocol, State, decimal, text::Amount};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -120,6 +120,22 @@ impl Genesis {
     /// The epoch of a network that begins with that version of the rules.
     pub const fn epoch_of(protocol: Protocol) -> u64 {
         (protocol.0 as u64) << 32
+    }
+
+    /// The epoch of a network that takes the place of the one with the id `former`. Its low 32 bits name that, and are odd.
+    pub fn epoch_after(former: &Digest) -> u64 {
+        let [a, b, c, d, ..] = former.0;
+        Self::EPOCH | u64::from(u32::from_be_bytes([a, b, c, d]) | 1)
+    }
+
+    /// Whether it takes the place of another network. Its accounts then have a past, though their sequences begin again.
+    pub fn is_founded_again(&self) -> bool {
+        self.protocol() >= Protocol::LINEUPS && self.epoch % 2 == 1
+    }
+
+    /// Whether that other network has the id `former`.
+    pub fn follows(&self, former: &Digest) -> bool {
+        self.is_founded_again() && self.epoch as u32 == Self::epoch_after(former) as u32
     }
 
     /// The version of the rules that the network began with.

@@ -147,19 +147,28 @@ impl Keyring {
 
     fn receipt(&self, py: Python<'_>, transfer: &Transfer) -> PyResult<Option<Receipt>> {
         let receipt = wait(py, self.inner.receipt(slot(transfer)?))?.map_err(failed)?;
-        let receipt = receipt.filter(|it| Transfer::from(it.transfer()) == *transfer);
+        // A deposit's id may not be its transfer's.
+        let id = transfer.id.clone();
+        let receipt = receipt.filter(|it| {
+            Transfer {
+                id,
+                ..it.transfer().into()
+            } == *transfer
+        });
         Ok(receipt.map(Receipt))
     }
 
     #[pyo3(signature = (cursor=None))]
     fn deposits(&self, py: Python<'_>, cursor: Option<&str>) -> PyResult<Deposits> {
         let deposits = wait(py, self.inner.deposits(cursor))?.map_err(failed)?;
-        Ok(Deposits(Mutex::new(deposits)))
+        let network = protocol::Network::clone(self.inner.client().network());
+        Ok(Deposits(Mutex::new(deposits), network))
     }
 
     fn held(&self, py: Python<'_>) -> PyResult<Vec<Deposit>> {
         let held = wait(py, self.inner.held())?.map_err(failed)?;
-        Ok(held.iter().map(Deposit::from).collect())
+        let network = self.inner.client().network();
+        Ok(held.iter().map(|it| Deposit::new(it, network)).collect())
     }
 
     fn release(&self, py: Python<'_>, deposit: &Deposit) -> PyResult<bool> {
@@ -234,11 +243,11 @@ fn slot(transfer: &Transfer) -> PyResult<Slot> {
 }
 
 #[pyclass(module = "lantern_pay", frozen)]
-pub struct Deposits(Mutex<client::Deposits>);
+pub struct Deposits(Mutex<client::Deposits>, protocol::Network);
 
 impl Deposits {
     async fn event(&self) -> Result<Deposited, Error> {
-        self.0.lock().await.next().await.map(Deposited::from)
+        Ok(Deposited::new(self.0.lock().await.next().await?, &self.1))
     }
 }
 

@@ -197,20 +197,28 @@ impl From<client::PaymentLink> for PaymentLink {
     }
 }
 
-impl From<&client::Deposit> for Deposit {
-    fn from(deposit: &client::Deposit) -> Self {
+impl Deposit {
+    /// Its transfer's `id` is what a program credits it under, so that is the one that never recurs.
+    pub fn new(deposit: &client::Deposit, network: &protocol::Network) -> Self {
         Self {
             account: deposit.account,
             from_account: deposit.from_account,
-            transfer: (&deposit.transfer).into(),
+            transfer: Transfer {
+                id: deposit.id(network).to_string(),
+                ..(&deposit.transfer).into()
+            },
         }
     }
 }
 
-impl From<client::Deposited> for Deposited {
-    fn from(page: client::Deposited) -> Self {
+impl Deposited {
+    pub fn new(page: client::Deposited, network: &protocol::Network) -> Self {
         Self {
-            deposits: page.deposits.iter().map(Deposit::from).collect(),
+            deposits: page
+                .deposits
+                .iter()
+                .map(|it| Deposit::new(it, network))
+                .collect(),
             cursor: page.cursor,
             missing: page.missing,
         }

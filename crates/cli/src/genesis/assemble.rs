@@ -89,7 +89,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             test: args.test,
             decimals: args.decimals,
             asset: args.asset.unwrap_or_default(),
-            epoch: Genesis::EPOCH,
+            epoch: balances.epoch,
             validators: descriptors.iter().map(Descriptor::member).collect(),
             supply: balances.supply,
             state: balances.write(parameters.chunk_accounts, &NetworkFolder::state(path), out)?,

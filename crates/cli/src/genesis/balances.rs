@@ -6,14 +6,28 @@ use crate::{
     table::{self, Kind, Money, TableOptions},
 };
 use anyhow::{Context as _, Result, bail};
-use lantern_protocol::{Account, Address, ChunkWriter, Digest, State};
+use lantern_protocol::{Account, Address, ChunkWriter, Digest, Genesis, State};
 use rayon::prelude::*;
 use std::{collections::HashSet, fs, path::Path};
+
+/// How the address begins in the one row that says which network the balances are from. It holds nothing. A row lasts
+/// through any spreadsheet, and every reader of the file takes it.
+const FROM: &[u8; 28] = b"lantern/founded again after ";
+
+/// That row's address, for the balances of the network with the id `former`.
+pub fn address_after(former: &Digest) -> Address {
+    let mut address = Address::default();
+    address.0[..FROM.len()].copy_from_slice(FROM);
+    address.0[FROM.len()..].copy_from_slice(&former.0[..4]);
+    address
+}
 
 /// Balances in order of address, none repeated, whose sum fits an amount.
 pub struct Balances {
     rows: Vec<(Address, u64)>,
     pub supply: u64,
+    /// That of a network which opens with them.
+    pub epoch: u64,
 }
 
 impl Balances {
@@ -24,11 +38,18 @@ impl Balances {
         money: Money<'_>,
         out: Output,
     ) -> Result<Self> {
-        let rows = table::read(path, options, Kind::Balances, money, out, |row| {
+        let mut rows = table::read(path, options, Kind::Balances, money, out, |row| {
             Ok((row.address, row.amount))
         })?;
+        let mut epoch = Genesis::EPOCH;
+        for (address, _) in rows.extract_if(.., |it| it.0.0.starts_with(FROM) && it.1 == 0) {
+            let mut former = Digest::default();
+            former.0[..4].copy_from_slice(&address.0[FROM.len()..]);
+            epoch = Genesis::epoch_after(&former);
+        }
         let checked = check_spendable(&rows).and_then(|()| Self::new(rows));
-        checked.with_context(|| path.display().to_string())
+        let balances = checked.with_context(|| path.display().to_string())?;
+        Ok(Self { epoch, ..balances })
     }
 
     pub fn new(mut rows: Vec<(Address, u64)>) -> Result<Self> {
@@ -43,7 +64,12 @@ impl Balances {
             .try_fold(0u64, |supply, (_, balance)| supply.checked_add(*balance));
         let supply = supply
             .context("the supply overflows: it must be less than 2^64 of the smallest unit")?;
-        Ok(Self { rows, supply })
+        let epoch = Genesis::EPOCH;
+        Ok(Self {
+            rows,
+            supply,
+            epoch,
+        })
     }
 
     /// Computes the state, and hands each of its blobs to `put`.

@@ -1,6 +1,6 @@
 //! `lantern genesis balances`: the opening balances of a network that takes the place of one that has lost too many disks.
 
-use super::balances::unspendable;
+use super::balances::{address_after, unspendable};
 use crate::{
     files::cannot_write,
     options::FolderOptions,
@@ -47,8 +47,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let keyless = unspendable(&remains.balances);
     (remains.balances).retain(|(address, _)| !keyless.contains(address));
     let burnt = supply - sum(&remains.balances);
-    write(&args.out, &remains.balances, network.genesis().decimals)
-        .with_context(|| cannot_write(&args.out))?;
+    write(&args.out, &remains.balances, &network).with_context(|| cannot_write(&args.out))?;
 
     let is_whole = remains.seems_whole();
     out.print(
@@ -60,11 +59,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     Ok(())
 }
 
-fn write(path: &Path, balances: &[(Address, u64)], decimals: u8) -> io::Result<()> {
+fn write(path: &Path, balances: &[(Address, u64)], network: &Network) -> io::Result<()> {
+    let decimals = network.genesis().decimals;
     let draft = NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
     let mut file = BufWriter::new(draft.as_file());
     writeln!(file, "address,amount")?;
-    for (address, balance) in balances {
+    for (address, balance) in balances.iter().chain(&[(address_after(&network.id()), 0)]) {
         writeln!(file, "{address},{}", format_amount(*balance, decimals))?;
     }
     file.into_inner()?.sync_all()?;

@@ -237,6 +237,23 @@ impl Net {
         }
     }
 
+    /// Starts anew as a network that follows this one, with the same keys and the first opening balances. Wallets keep their folders.
+    pub fn founded_again(mut self) -> Self {
+        self.kill_all();
+        _ = std::fs::remove_dir_all(self.path("localnet/history"));
+        let mut genesis = self.network().genesis().clone();
+        genesis.epoch = lantern_protocol::Genesis::epoch_after(&self.network().id());
+        self.folder.network = Network::new(genesis).unwrap();
+        self.folder.save(&self.path("localnet/network")).unwrap();
+        for id in self.network().validators() {
+            let home = format!("localnet/validators/{id}");
+            std::fs::remove_dir_all(self.path(&home).join("store")).unwrap();
+            self.run(&format!("init --config {home}/validator.toml"))
+                .ok();
+        }
+        self.started()
+    }
+
     /// Makes the network folder `unaware`, which has no rosters.
     pub fn copy_folder_without_rosters(&self) {
         self.folder.save(&self.path("unaware")).unwrap();

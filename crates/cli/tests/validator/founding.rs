@@ -145,6 +145,8 @@ async fn two_stores_and_a_shops_receipt_found_a_network_that_has_every_payment()
     );
     let supply = BALANCE * u64::from(WALLETS);
     assert_eq!(founded["genesis"]["supply"], supply.to_string());
+    let epoch = lantern_protocol::Genesis::epoch_after(&cluster.folder.network.id());
+    assert_eq!(founded["genesis"]["epoch"], epoch);
     succeeds("genesis verify again --balances balances.csv --key 2.key --json");
     fs::write(
         cluster.path(0, "old.json"),

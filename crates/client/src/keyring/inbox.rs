@@ -65,7 +65,7 @@ fn number(row: &Row<'_>, index: usize) -> Result<u128> {
 }
 
 /// In this order, one sender's deposits are neighbours.
-fn key(slot: Slot) -> Vec<u8> {
+pub fn key(slot: Slot) -> Vec<u8> {
     [&slot.sender.0[..], &slot.sequence.to_be_bytes()].concat()
 }
 

@@ -347,6 +347,10 @@ impl Payer<'_> {
             return Err(Error::RecipientUnopened { recipient, reserve });
         }
         let id = self.id();
+        if !self.keyring.not_paid_before {
+            let folder = self.keyring.shared.lent.with_file_name("");
+            crate::former::check_unpaid(&folder, network, [&id].into_iter()).await?;
+        }
         let payout = Screened::Payout {
             account,
             id: id.clone(),

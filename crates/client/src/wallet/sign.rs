@@ -108,6 +108,11 @@ impl Wallet {
             .transact(move |books| unsigned(&books, &shared))
             .await?;
 
+        if !self.not_paid_before {
+            let keys = new.iter().filter_map(|payment| payment.key.as_ref());
+            crate::former::check_unpaid(&self.folder, self.client.network(), keys).await?;
+        }
+
         let checked = synced.as_ref().map(|synced| synced.settled);
         let (credited, settled) = self.prepare_to_sign(&new, synced).await?;
 

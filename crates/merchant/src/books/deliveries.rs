@@ -5,7 +5,7 @@ use super::{
     lane_notes::{note, store},
     sql,
 };
-use crate::{Error, packed::Undelivered, records::Payment};
+use crate::{Error, packed::Undelivered};
 use lantern_protocol::{Bundle, Receipt, Transfer, Verified};
 use std::collections::{BTreeMap, HashSet};
 
@@ -29,7 +29,7 @@ impl Write<'_> {
         for bundle in bundles {
             let inclusions = bundle.inclusions.iter();
             for inclusion in inclusions.filter(|it| transfers.contains(&it.transfer)) {
-                let payment = Payment::id_of(inclusion.transfer.slot());
+                let payment = self.books.payment_ids.of(inclusion.transfer.slot());
                 let id = format!("{payment} of {}", bundle.certificate.header.issued);
                 let receipt = Receipt {
                     inclusion: inclusion.clone(),
@@ -51,7 +51,7 @@ impl Write<'_> {
 impl Books {
     /// Notes that `receipt` is yet to be delivered.
     pub async fn owe_delivery(&self, receipt: &Receipt) -> Result<(), Error> {
-        let row = Undelivered::new(Payment::id_of(receipt.transfer().slot()), receipt);
+        let row = Undelivered::new(self.payment_ids.of(receipt.transfer().slot()), receipt);
         let mut write = self.write().await?;
         write.entry.undelivered.push(row);
         sql::put(&mut write.db, &write.entry.undelivered).await?;

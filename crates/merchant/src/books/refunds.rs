@@ -65,8 +65,7 @@ impl Books {
             return Err(Error::CatchingUp);
         }
 
-        let forgotten =
-            forgotten_refunds(&mut write.inner.db, self.config.account, &payment).await?;
+        let forgotten = forgotten_refunds(&mut write.inner.db, self, &payment).await?;
         let dismissal = write.inner.dismissal_of(&payment).await?;
         let has_changed =
             |basis| basis != refund_basis(&payment, invoices.first(), &forgotten, dismissal);
@@ -138,7 +137,7 @@ impl Books {
     /// `payment` filled in, which its reference still names.
     pub async fn forgotten_refunds(&self, payment: &Payment) -> Result<Vec<Payout>, Error> {
         let mut db = self.readers.acquire().await?;
-        forgotten_refunds(&mut db, self.config.account, payment).await
+        forgotten_refunds(&mut db, self, payment).await
     }
 }
 
@@ -274,7 +273,7 @@ fn slot_returned_by(payout: &Payout, account: Address) -> Option<Slot> {
 
 async fn forgotten_refunds(
     db: &mut AnyConnection,
-    account: Address,
+    books: &Books,
     payment: &Payment,
 ) -> Result<Vec<Payout>, Error> {
     let (column, id) = match payment.invoice {
@@ -286,7 +285,8 @@ async fn forgotten_refunds(
     );
     let mut found: Vec<Payout> = sql::select(db, &clause, &[id.into()]).await?;
     for payout in &mut found {
-        payout.payment = slot_returned_by(payout, account).map(Payment::id_of);
+        payout.payment =
+            slot_returned_by(payout, books.config.account).map(|slot| books.payment_ids.of(slot));
     }
 
     let ids: Vec<_> = found.iter().flat_map(|it| &it.payment).collect();
@@ -333,7 +333,8 @@ pub(super) async fn count_refunds(write: &mut Write<'_>, changes: &[Change]) -> 
         .filter(|it| it.latest.kind == PayoutKind::Discovered);
     let account = write.totals.id;
     let returned = discovered.filter_map(|it| slot_returned_by(&it.latest, account));
-    write.unsettled.extend(returned.map(Payment::id_of));
+    let ids = write.books.payment_ids;
+    write.unsettled.extend(returned.map(|slot| ids.of(slot)));
 
     let sums = |change: &Change| [change.stored.as_ref(), Some(&change.latest)].map(Refunded::by);
     let moved = changes.iter().map(|change| (&change.latest, sums(change)));

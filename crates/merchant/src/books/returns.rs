@@ -96,7 +96,7 @@ impl Write<'_> {
         let customer_of = |(transfer, sequence): (&Transfer, u64)| {
             let customer = paid.get(&(sequence, transfer.sender))?;
             let slot = Some(transfer.slot()).filter(|it| refunded.sum(*it) == 0)?;
-            Some((Payment::id_of(slot), customer.clone()))
+            Some((self.books.payment_ids.of(slot), customer.clone()))
         };
         Ok(refunds.into_iter().filter_map(customer_of).collect())
     }

@@ -210,8 +210,11 @@ pub(super) fn place_of<R: Record>(id: &str) -> String {
 /// An id or an address as the books write it, if `text` is one.
 fn as_id(text: &str) -> Option<String> {
     let text = text.to_lowercase();
-    let is_id = text.parse::<Reference>().is_ok() || text.parse::<Address>().is_ok();
+    let is_id = Payment::slot_of(&text).is_some()
+        || text.parse::<Reference>().is_ok()
+        || text.parse::<Address>().is_ok();
     Payment::slot_of(&text)
+        .filter(|_| text.matches('-').count() == 1)
         .map(Payment::id_of)
         .or(is_id.then_some(text))
 }

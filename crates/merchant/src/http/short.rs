@@ -83,7 +83,9 @@ pub async fn check_short_receipt(
 
     // The books decide, so that nothing which they learn later can contradict the till.
     merchant.books.record_short(transfer, issued).await?;
-    let payment: Payment = merchant.look_up(&Payment::id_of(transfer.slot())).await?;
+    let payment: Payment = merchant
+        .look_up(&merchant.books.payment_ids.of(transfer.slot()))
+        .await?;
     let invoice = merchant.invoice(&id).await?;
     match objection(&invoice, payment.made_at.min(issued)) {
         Some(reason) => Err(Error::BadReceipt(reason)),
