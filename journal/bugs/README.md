@@ -1057,3 +1057,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [KN4](KN4-a-payout-is-paid-again-after-founding.md) | 1 | After founding again, a repeated payout pays every row again | Fixed for a folder that is kept |
 | [Z6006](Z6006-deposits-after-founding-again.md) | 1 | After founding again, new deposits are dropped, and held ones are freed | Fixed, but for a shop's holds |
 | [Z7121](Z7121-what-a-new-founding-still-forgets.md) | 1 | After founding again, a shop forgets its keys and holds, and so does a new folder | Open |
+| [Z7001](Z7001-a-crash-loop-uses-up-a-keys-lives.md) | 3 | After about 2,900 kills in one recovery, a key has no lives left, and nothing says so | Open |
+| [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Open |
+| [Z7003](Z7003-a-restored-store-claims-its-anchor-again.md) | 2 | An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less | Open |
