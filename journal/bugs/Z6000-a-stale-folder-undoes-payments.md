@@ -10,6 +10,6 @@
 
 **The fix.** It learns the rosters from every log, and from any list of them among the sources. A proof of a committee that is still unknown is named, and makes the result incomplete. The guide destroys the old keys last. See [the decision](../decisions/founding-fails-closed.md).
 
-**What it cost.** Nothing that we could measure: the logs were scanned already.
+**What it cost.** It was not timed apart from the other fixes, which together make a merge take about twice as long.
 
 **Its test** is `the_rosters_are_learnt_from_the_sources_or_are_asked_for`, in [`cases.rs`](../../crates/remains/tests/remains/cases.rs).

@@ -31,6 +31,15 @@ No result that was called complete was wrong.
 | With files gone | 29 | 59 | 62 |
 | Beside a forged one | 18 | 42 | 90 |
 
+Against the old merge, that test and seven of the eight stories beside it fail. The eighth guards against a false alarm.
+
+Four whole stores with 100,001 transfers were merged three times by each, on three busy cores. The old program was a release build, and the new one a development build, so these overstate the cost.
+
+| Transfers below the checkpoint | `6b8a55a2` | Now |
+|---|---|---|
+| 0 | 0.18 to 0.20 s, and 100 MiB | 0.39 to 0.51 s, and 119 MiB |
+| 81,921 | 0.15 to 0.18 s, and 88 MiB | 0.40 to 0.46 s, and 112 MiB |
+
 ## What is left
 
 - Nothing shows that keys are retired if neither the folder nor any source has that roster.
