@@ -18,7 +18,7 @@ var callOffChecks = []Check{
 			}
 		}
 		for id, life := range c.lives("payout", "refund") {
-			if slices.ContainsFunc(life, says("cancelled")) && !c.Upgraded { // 0.2.0 sent none.
+			if slices.ContainsFunc(life, says("cancelled")) {
 				test(named[id], "%+v, and no certified transfer calls it off", life[len(life)-1])
 			}
 		}

@@ -310,7 +310,7 @@ func validatorName(id int) string { return fmt.Sprint("validator", id) }
 var beforeTheEnd = []string{"P5/late", "P9/behind", "P10/never-back", "D6/exit", "D6/hung", "D17/slow-read", "D23/blackout",
 	"D24/damage", "D27/over-budget", "D27/stays-full", "D83/memory", "D102/reboot", "D105/goes-on", "D106/pays-again",
 	"D118/opens", "D120/moved", "D120/found", "D124/mends", "D124/over-udp", "D124/back-on-tcp", "D124/behind",
-	"D142/twin-ends", "D168/leaves-life-0", "D77/behind", "D77/each-gateway", "D168/store-opens", "D168/old-wallet",
+	"D142/twin-ends", "D77/behind", "D77/each-gateway", "D168/store-opens", "D168/old-wallet",
 	"D180/opens", "D180/recovers"}
 
 // ofNamedActs are the checks that the default timetable does not put to the test.

@@ -12,8 +12,6 @@ import (
 // Lineup has a life for each seat. Their generations tell its committee.
 type Lineup [validators]uint64
 
-const firstWithLineups = 2 // The version of the rules.
-
 func (l Lineup) isZero() bool { return l == Lineup{} }
 
 const generation = 1 << 56 // What a new key adds to its seat's lives.
@@ -108,7 +106,7 @@ func learnClaims(reply []byte) {
 	}
 }
 
-// followClaims asks each honest validator for claims, from now on. An older build would take that for an attack.
+// followClaims asks each honest validator for claims.
 func (t *Town) followClaims() {
 	claims.committee.Store(t.Committee)
 	for _, v := range t.Honest {

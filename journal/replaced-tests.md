@@ -2162,3 +2162,23 @@ In "Give each deposit and payout a state, and one gate".
 |---|---|---|
 | `all_that_was_acknowledged_is_back_before_the_first_answer`, and two in `table.rs` that compare all records | They leave out the new `first_number`, as they did `number` | Both leap at a restore. They now also demand the same `line_number` |
 | Those that write rows or older tables by SQL | They name the new columns | No assertion changed |
+## Version 1 is deleted
+
+"Delete version 1 of the rules". Tests that ran in both versions now run once, with the same assertions. About 150 that tested fences, tenures, enrolment, leaving or the switch went with them, as did their models and about 80 planted bugs. These were ported, and now run under lineups for the first time.
+
+| Test | What changed |
+|---|---|
+| `lasting.rs`, `worst.rs`, the unit tests of `safety` | A liar claims lives where it asked for fences. The bounds are the same |
+| `rivals.rs`, `takeovers.rs`, `denials.rs`, `recovery.rs` | They look for a higher life, or for one voter, where they counted recoveries. A standby needs a quorum's answers before it claims, so half a takeover begins then |
+| `a_doubter_that_gives_no_report…`, `…when_paused_while_they_wait` | The crash or the pause comes when the claims do, since no start sits out a quarantine |
+| `an_operators_word_ends_the_doubt_of_an_emptied_anchor_for_good` | The word needs peers, so it is given once they are in reach |
+| `a_stale_report_ends_no_doubt` | Its three checks for a second receipt stand. Validator 1 now lists the rival first |
+| `a_false_report_does_not_shut_out…` | The victim loses its disk, since a restart now asks for no report. It must recover each time, though the liar never reforms |
+| `forks.rs` | The loss is forged, since no code accepts one, and the old store comes back undeclared. A declared one is lost, and would not test the check for a fork |
+| `a_peer_that_recovers_on_a_whole_store_is_not_passed_over` | **Now expected to fail.** Version 1 waited there, and version 2 never has: [KN1](bugs/KN1-more-than-f-old-disks.md) |
+| `a_slow_round_is_not_taken_for_a_lost_one` | Only its twin under lineups is left, which was already expected to fail (Z702) |
+| `a_liars_fences_spoil_no_cut` | Deleted. Under lineups its liar's requests were refused, so it tested nothing |
+| The hoarders' seeds | **A little looser.** `admitted_a_forgotten_transfer` may be reached in any of the 600 seeds, as `report_refused` may. The first 200 lost it by a shift of timing, and the next 500 reach it 21 times |
+| The seeds of version 1, and of the switch | Deleted. `traps/switched.rs` and `keepers.rs` start from a network that has switched |
+| `old_stores.rs` | Each old store must first be refused, untouched, and then opens whole. Stores 2 to 5 have no peer to admit them, so `genesis balances` now shows their balances. Store 6 is raised to 7, where it had to stay 6 |
+| The outside check's `-upgrade-from` | It starts from 0.3.0, so `roster-version` is gone. The old wallet now also pays with `--direct`, vouches are on, and call-offs are not excused |

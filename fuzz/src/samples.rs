@@ -292,15 +292,6 @@ pub fn requests() -> Vec<Request> {
             checkpoint: 0,
         },
         Request::Fetch(vec![Digest::default()]),
-        Request::Report {
-            through: 7,
-            fence: true,
-            after: None,
-        },
-        Request::ReportInDoubt {
-            through: 7,
-            after: None,
-        },
         Request::Finish(batch()),
         Request::Proofs(vec![proof()]),
         Request::LaneRead(Read::new(vec![lane_query()])),
@@ -322,7 +313,6 @@ pub fn requests() -> Vec<Request> {
         Request::Endorse(signed(3, checkpoint().claim)),
         Request::Rosters(roster().rank()),
         Request::Ballot(signed(3, roster().roster.ballot(7, Step::Commit))),
-        Request::Tenure(tenure()),
     ];
     requests.extend(entries().into_iter().map(Request::Deliver));
     requests.extend(life_requests());
@@ -374,12 +364,6 @@ pub fn answers() -> Vec<Vec<u8>> {
     };
     let Certificate { header, mut votes } = certificate(batch().batch.header(), &[shortfall]);
 
-    let held = vec![ReportedLock {
-        signed: proof().first,
-        conflicting: Some(proof().second),
-        others: Vec::new(),
-        has_more: true,
-    }];
     let replies = [
         Reply::Vote {
             header,
@@ -411,7 +395,6 @@ pub fn answers() -> Vec<Vec<u8>> {
         ),
         Reply::Undecided(undecided()),
         Reply::Credits(credits()),
-        Reply::Spell(Spell(7)),
         Reply::Payments(Payments {
             bundles: vec![bundle()],
             until: START,
@@ -441,15 +424,6 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Page(page_of(|listing| listing).into()),
         Reply::Entries(entries()),
         Reply::SharedEntries([entries(), entries()].concat()),
-        Reply::Report(
-            Report {
-                position: START,
-                held,
-                more: true,
-                yours: Some(signed(0, START)),
-            }
-            .into(),
-        ),
         Reply::Rejected(RequestError::Invalid(Invalid::Root)),
     ];
 
@@ -537,7 +511,7 @@ pub fn roster() -> ProvedRoster {
     }
 }
 
-fn roster_replies() -> [Reply; 3] {
+fn roster_replies() -> [Reply; 1] {
     let page = RosterPage {
         rosters: vec![roster()],
         rank: Rank::open(2),
@@ -545,16 +519,7 @@ fn roster_replies() -> [Reply; 3] {
         newest: Protocol(4),
         is_voting: true,
     };
-    let empty = borsh::BorshDeserialize::deserialize(&mut [0; 256].as_slice());
-    [
-        Reply::Rosters(page.into()),
-        Reply::RosterReport(empty.expect("zeros are a report"), roster().into()),
-        Reply::Tenures(Tenures {
-            phase: Phase::Voting,
-            held: vec![tenure()],
-            reported: 4,
-        }),
-    ]
+    [Reply::Rosters(page.into())]
 }
 
 fn claims() -> Claims {
@@ -608,17 +573,6 @@ fn life_replies() -> [Reply; 3] {
             },
         })),
     ]
-}
-
-fn tenure() -> Signed<Tenure> {
-    let tenure = Tenure {
-        attested: 5,
-        since: 7,
-        is_anchored: true,
-        fence: 6,
-        cleared: 3,
-    };
-    signed(3, tenure)
 }
 
 fn short_replies() -> [Reply; 2] {

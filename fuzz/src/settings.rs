@@ -51,21 +51,18 @@ pub fn settings_files() -> Vec<Vec<u8>> {
     files.map(String::into_bytes).collect()
 }
 
-/// A validator's key file. Naming an anchor edits it in place, which must keep the key, even if it fails.
+/// A validator's key file. Naming a volume edits it in place, which must keep the key, even if it fails.
 pub fn key_file(bytes: &[u8]) {
     let file = saved(bytes);
     let Ok(before) = KeyFile::load(file.path()) else {
         return;
     };
-    for anchor in [Some(("db", Some("1d"), Some(7))), None] {
-        let is_set = KeyFile::set_anchor(file.path(), anchor).is_ok();
+    for volume in ["/mnt/a longer name", "/mnt/a"].map(std::path::Path::new) {
+        let is_set = KeyFile::set_volume(file.path(), volume).is_ok();
         let after = KeyFile::load(file.path()).expect("it is still a key file");
         assert_eq!(after.key().address(), before.key().address());
         assert_eq!(after.is_test(), before.is_test());
-        if !is_set {
-            return assert_eq!(after.enrolment(), before.enrolment());
-        }
-        assert_eq!(after.enrolment(), anchor);
+        assert!(after.volume() == before.volume() || (is_set && after.volume() == Some(volume)));
     }
 }
 

@@ -55,14 +55,22 @@ impl Format {
     }
 }
 
-/// How the lines begin whose kinds no supported release ever sent or logged. Their tags stay reserved.
-const RETIRED: [&str; 6] = [
+/// How the lines begin whose kinds no supported release sends or has logged. Their tags stay reserved.
+const RETIRED: [&str; 13] = [
     "Deliver 0202",
     "WantSealed 1f",
     "OfferSeal 20",
     "SignedSeal 21",
     "ReadWaiting 13",
     "Learnt 0202",
+    // Only version 1 of the rules sent these.
+    "Report 11",
+    "ReportInDoubt 19",
+    "Tenure 28",
+    "Report 0f",
+    "Spell 18",
+    "RosterReport 1e",
+    "Tenures 20",
 ];
 
 fn is_retired(line: &str) -> bool {
@@ -71,8 +79,9 @@ fn is_retired(line: &str) -> bool {
 
 #[test]
 fn retired_tags_stay_reserved() {
-    assert!(tags::<Request>().is_disjoint(&[31, 32, 33].into()));
-    assert!(!tags::<Reply>().contains(&19) && !tags::<Entry>().contains(&2));
+    assert!(tags::<Request>().is_disjoint(&[17, 25, 31, 32, 33, 40].into()));
+    assert!(tags::<Reply>().is_disjoint(&[15, 19, 24, 30, 32].into()));
+    assert!(!tags::<Entry>().contains(&2));
     let error = Record::try_from_slice(&[2, 2]).unwrap_err();
     assert!(
         error.to_string().contains("Unexpected variant tag"),
@@ -185,9 +194,9 @@ fn requests_keep_their_bytes() {
         AwaitParts Unseen Attest AttestLanes
         Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
-        Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
+        Relayed = "Letter" Follow Fetch Finish Propose Endorse Padding Vouch Proofs Notices
         WantCheckpoint
-        ReportInDoubt LaneRead Lanes Blocked Rosters Ballot Tenure);
+        LaneRead Lanes Blocked Rosters Ballot);
     pin_kinds(
         WIRE,
         "requests",
@@ -222,8 +231,8 @@ fn replies_keep_their_bytes() {
     let name = names!(Reply: Claims Survey LifeReport PartBarrier PartResult PartLaneResult Pushed PushedParts Coverage
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
-        Page Entries Report Rejected Notices Timing SharedEntries LaneResult Lanes Spell
-        Rosters RosterReport Tenures ShortKey Share);
+        Page Entries Rejected Notices Timing SharedEntries LaneResult Lanes
+        Rosters ShortKey Share);
     pin_kinds(
         WIRE,
         "replies",
@@ -281,7 +290,6 @@ fn envelopes_keep_their_bytes() {
 fn records_keep_their_bytes() {
     let proofs = requests().filter_map(|request| match request {
         Request::Proofs(proofs) => Some(Record::Proofs(proofs)),
-        Request::Tenure(signed) => Some(Record::Tenures(vec![signed])),
         Request::Ballot(signed) if signed.statement.lineup.is_zero() => {
             Some(Record::Ballot(signed.statement))
         }
@@ -289,7 +297,7 @@ fn records_keep_their_bytes() {
         _ => None,
     });
     let rosters = seeds("answer").filter_map(|answer: ReplyFrame| match answer.reply {
-        Reply::RosterReport(_, latest) => Some(Record::Roster(latest)),
+        Reply::LifeReport(report) => Some(Record::Roster(report.roster?.into())),
         _ => None,
     });
     let receipt = seeds("record").find_map(|record| match record {
@@ -302,7 +310,13 @@ fn records_keep_their_bytes() {
     let receipt = receipt.unwrap();
     let extension = Extension::new(&receipt, LogIndex(7), 0, false);
     let stretch = (receipt.inclusion.transfer.sender, 2, 9);
+    // Nothing signs a tenure any more, so this one is read from a store that holds it.
+    let stored = fs::read_to_string(STORE.path(6, "records")).unwrap();
+    let tenures = stored
+        .lines()
+        .find_map(|line| line.strip_prefix("Tenures "));
     let others = [
+        decode(&hex::decode(tenures.unwrap()).unwrap()).unwrap(),
         Record::Suspect,
         Record::Cut,
         Record::Jump(5),
@@ -310,7 +324,7 @@ fn records_keep_their_bytes() {
         Record::Missing(vec![Default::default()], vec![stretch]),
         Record::Late(lantern_protocol::Entry::from(receipt).into()),
         Record::StillMissing(LogIndex(7), LogIndex(9)),
-        Record::Anchor(Mark::enrolling([7; 32])),
+        Record::Anchor(Mark::founding([7; 32])),
         Record::Unanchored(lantern_protocol::time::WallTime(7)),
         Record::Asked(vec![(2, lantern_protocol::time::WallTime(7))]),
         Record::Overdue(7, 2),

@@ -494,11 +494,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [T16](T16-approving-a-payout-that-has-just.md) | 3 | Approving a payout that has just been cancelled gives no message | Fixed |
 | [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Fixed |
 | [U1](U1-resuming-after-a-loss-can-pay-twice.md) | 1 | Resuming after a loss can pay twice | Fixed |
-| [U2](U2-a-twin-goes-unnoticed.md) | 1 | With no anchor, a twin votes beside the validator, and nothing notices | Fixed in version 2 |
+| [U2](U2-a-twin-goes-unnoticed.md) | 1 | With no anchor, a twin votes beside the validator, and nothing notices | Fixed |
 | [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | Fixed, but for a proved limit |
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
 | [U5](U5-two-copies-sign-for-one-slot.md) | 1 | Two copies of a merchant service can sign for one slot | A limit |
-| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed in version 2 |
+| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Fixed |
 | [U7](U7-every-record-goes-back-together.md) | 1 | A merchant service notices nothing if all its records go back together | Fixed, but for a limit |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
 | [U9](U9-going-back-to-the-first-release.md) | 2 | going back to 0.1.0 can spend money twice | Open |
@@ -541,7 +541,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U52](U52-untrue-documents.md) | 3 | some documents were untrue | Fixed |
 | [U53](U53-the-shops-guide-failed.md) | 3 | The shop's guide failed on a real network | Fixed |
 | [U55](U55-planted-bugs-that-no-attack-catches.md) | 3 | No scripted attack caught four planted bugs | Fixed |
-| [U56](U56-planted-bugs-that-escape.md) | 3 | Planted bugs escaped the tests that name them | Partly fixed |
+| [U56](U56-planted-bugs-that-escape.md) | 3 | Planted bugs escaped the tests that name them | Fixed |
 | [U57](U57-three-flaky-tests.md) | 1 | Three tests failed on a busy machine | Fixed |
 | [U58](U58-the-lab-hides-a-failure-to-finish.md) | 3 | The lab could hide a failure to finish | Partly fixed |
 | [U59](U59-the-lab-eases-off-under-overload.md) | 3 | The lab eases off under overload | Open |
@@ -698,7 +698,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1442](Z1442-a-corrected-move-lost-the-validator.md) | 3 | Correcting a move dropped the address at which a validator still ran | Fixed |
 | [Z1443](Z1443-a-lost-tombstone-gives-two-voters.md) | 1 | After a move to another anchor, a restore of the old one lets a standby vote beside the validator | Fixed |
 | [Z1444](Z1444-wallet-after-an-accepted-loss.md) | 2 | after an accepted loss, a wallet that had paid since the backup could not pay | Fixed |
-| [Z1446](Z1446-a-dump-from-before-setup.md) | 3 | After the upgrade, an anchor's earlier dump stops its validator until an operator vouches | Partly fixed |
+| [Z1446](Z1446-a-dump-from-before-setup.md) | 3 | After the upgrade, an anchor's earlier dump stops its validator until an operator vouches | Gone with version 1 |
 | [Z1447](Z1447-ready-hides-a-bar.md) | 3 | `/ready` did not say that peers bar the key | Fixed |
 | [Z1448](Z1448-a-backup-after-an-interrupted-one.md) | 2 | After one interrupted backup, the guide's next one held an old ledger | Fixed |
 | [Z1449](Z1449-setup-spoiled-a-key-file.md) | 3 | `anchor setup` spoiled a key file that ended in a comment | Fixed |
@@ -921,7 +921,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4302](Z4302-a-witness-follows-a-lost-store.md) | 1 | A witness that has followed a lost store vouches for another old disk | Fixed |
 | [Z4303](Z4303-a-copy-of-a-store-that-has-jumped.md) | 2 | A copy that was made during a recovery only steps | Fixed |
 | [Z4304](Z4304-a-row-that-is-taken-again.md) | 2 | A row that was left and taken again no longer proves a disk old | Fixed |
-| [Z4305](Z4305-twins-of-two-seats-outlast-life-0.md) | 2 | Twins from before the switch can outlast every seat's leaving life 0 | A likely limit |
+| [Z4305](Z4305-twins-of-two-seats-outlast-life-0.md) | 2 | Twins from before the switch can outlast every seat's leaving life 0 | Closed, but among processes of earlier releases |
 | [Z4306](Z4306-the-switch-drops-a-word.md) | 3 | A store that slept through the switch forgets its operator's word | Fixed |
 | [Z4307](Z4307-a-founders-row-has-no-address.md) | 3 | A founder takes life 0 from its row at any address | Fixed |
 | [Z4350](Z4350-an-archive-thins-away-receipts.md) | 1 | An archive thins away the receipts that it was missing | Fixed |
@@ -937,7 +937,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4331](Z4331-the-labs-senders-keep-the-old-committee.md) | 3 | After a change of keys, the lab's direct senders name the old committee | Fixed |
 | [Z4332](Z4332-a-wiped-indexer-is-slow-to-refill.md) | 3 | A wiped indexer takes two minutes to copy 135,000 transfers | Open |
 | [Z4333](Z4333-payout-requests-wait-out-lossy-links.md) | 3 | Requests for payouts went unanswered while links lost packets | Open |
-| [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Fixed in version 2 |
+| [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Fixed |
 | [Z4720](Z4720-a-prompt-liar-keeps-proofs-long.md) | 3 | One liar that answers at once keeps the proofs of reads long | Open |
 | [Z4721](Z4721-one-order-signed-offline-twice-at-once.md) | 2 | Of two calls that signed one order offline, one could be refused | Fixed |
 | [Z4722](Z4722-a-dropped-write-of-the-send-log-goes-on.md) | 2 | A write of the send log whose caller was dropped could land after the next | Fixed |
@@ -947,7 +947,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4500](Z4500-late-polls-read-the-disk.md) | 2 | Late polls of the feed read the disk, and merchants fell 15 s behind | Fixed |
 | [Z4600](Z4600-a-retired-key-and-f-liars-prove-a-balance.md) | 2 | A retired key and `f` liars prove any balance to a reader that missed the roster | Fixed |
 | [Z4740](Z4740-relayed-answers-hold-up-votes.md) | 2 | Liars have honest validators fill the links that carry their votes | Fixed |
-| [Z4780](Z4780-an-unreached-standby-misses-version-2.md) | 3 | A standby that peers cannot dial never hears that version 2 is open | Open |
+| [Z4780](Z4780-an-unreached-standby-misses-version-2.md) | 3 | A standby that peers cannot dial never hears that version 2 is open | Fixed |
 | [Z4800](Z4800-a-snapshot-keeps-its-claim.md) | 1 | A snapshot from a recovery joins the life that its original voted in | Fixed |
 | [Z4801](Z4801-a-liar-repeats-signatures.md) | 2 | One liar stops every roster, and with a retired key every checkpoint | Fixed |
 | [Z4803](Z4803-a-snapshot-signs-a-state.md) | 3 | A resumed snapshot signs a state before its peers have answered | Fixed |
@@ -1060,3 +1060,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7001](Z7001-a-crash-loop-uses-up-a-keys-lives.md) | 3 | After about 2,900 kills in one recovery, a key has no lives left, and nothing says so | Open |
 | [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Open |
 | [Z7003](Z7003-a-restored-store-claims-its-anchor-again.md) | 2 | An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less | Open |
+| [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Open |

@@ -1,8 +1,8 @@
 # U2: With no anchor, a twin votes beside the validator, and nothing notices
 
-> 2027-01-09, `619b9194`. Rank 1. **Fixed in version 2.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
 
-**Since [lineups](../decisions/lineups.md), on 2027-01-10.** The twin takes a new life, and its peers then refuse every lineup that names the old one. So a process that hears nobody still votes, but in no certificate. `a_process_that_never_hears_of_its_twin_gives_only_void_votes`, in `traps/lives.rs`, fails with the planted bug `floors-refuse-nothing`. A second `lantern init` is part of [V1a](V1a-a-witness-vouches-for-an-old-disk.md). A network has this bug until it opens version 2.
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** The twin takes a new life, and its peers then refuse every lineup that names the old one. So a process that hears nobody still votes, but in no certificate. `a_process_that_never_hears_of_its_twin_gives_only_void_votes`, in `traps/lives.rs`, fails with the planted bug `floors-refuse-nothing`. A second `lantern init` is part of [V1a](V1a-a-witness-vouches-for-an-old-disk.md). Since [version 1 is deleted](../decisions/deleting-version-1.md), only earlier releases have this bug.
 
 The rest of this page is from before lineups.
 

@@ -1,6 +1,8 @@
 # U56: Planted bugs escaped the tests that name them
 
-> 2027-01-09, `619b9194`. Rank 3. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
+
+The last that escaped, `a-fast-clocks-fence-stays-logged`, went with its rule when [version 1 was deleted](../decisions/deleting-version-1.md).
 
 ## How it showed
 

@@ -1,8 +1,8 @@
 # U6: Two clocks that go back together leave a forgotten vote unfenced
 
-> 2027-01-09, `619b9194`. Rank 1. **Fixed in version 2.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
 
-**Since [lineups](../decisions/lineups.md), on 2027-01-10.** No floor has a time. `two_clocks_that_go_back_together…` passes, as does `twins_spend_nothing_twice_whatever_each_clock_says` in `traps/lives.rs`. A network has this bug until it opens version 2.
+**Since [lineups](../decisions/lineups.md), on 2027-01-10.** No floor has a time. `two_clocks_that_go_back_together…` passes, as does `twins_spend_nothing_twice_whatever_each_clock_says` in `traps/lives.rs`. Since [version 1 is deleted](../decisions/deleting-version-1.md), only earlier releases have this bug.
 
 The rest of this page is from before lineups.
 

@@ -1,6 +1,8 @@
 # Z1446: After the upgrade, an anchor's earlier dump stops its validator until an operator vouches
 
-> 2027-01-09, `d4ce3c25`. Rank 3. **Partly fixed.**
+> 2027-01-09, `d4ce3c25`. Rank 3. **Gone with version 1.**
+
+Since [version 1 is deleted](../decisions/deleting-version-1.md), no key is tied to a table. A lost one is made again.
 
 ## How it showed
 

@@ -13,7 +13,7 @@ After ten seconds a validator in doubt takes the word of a peer that is in doubt
 
 ## The fix
 
-Before it counts unsigned pages towards such a report, it [forgets those that it has](../../crates/validator-rules/src/rejoin.rs), and any that is on its way, and has them listed again. No message changed.
+Before it counts unsigned pages towards such a report, it forgets those that it has, and any that is on its way, and has them listed again. No message changed.
 
 A copy that is still running after those ten seconds, or is put in after the report, is believed. That is [V1](V1-old-disk.md)'s case of two old disks.
 

@@ -13,7 +13,7 @@ Those ten seconds are a wait for *voters*, and after a reboot of all there are n
 
 ## The fix
 
-Once it takes the word of peers in doubt, a validator [waits for all of them](../../crates/validator-rules/src/rejoin.rs), for up to 3 s. Since [Z176](Z176-a-voter-whose-clock-is-behind.md) it waits so for every peer that it has heard from. No message changed, and no rule was loosened.
+Once it takes the word of peers in doubt, a validator waits for all of them, for up to 3 s. Since [Z176](Z176-a-voter-whose-clock-is-behind.md) it waits so for every peer that it has heard from. No message changed, and no rule was loosened.
 
 The wait must end, since a liar can say that it doubts and never report. So a voter that needs over 3 s is still missed, as one that is dark is. That is V1, whose row and [table](../../docs/design.md#the-limit-on-recovery) now say so.
 

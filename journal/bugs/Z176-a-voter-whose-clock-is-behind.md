@@ -13,7 +13,7 @@ A peer refuses a fence until its own clock is far enough past it. So a clock tha
 
 ## The fix
 
-That [wait](../../crates/validator-rules/src/rejoin.rs) is now for every peer that has told the time since the fence was taken. It ends as before, after 3 s at most. A voter so has 4 to 6 s, and one that needs more is still missed, which is V1.
+That wait is now for every peer that has told the time since the fence was taken. It ends as before, after 3 s at most. A voter so has 4 to 6 s, and one that needs more is still missed, which is V1.
 
 ## What it cost
 

@@ -2,6 +2,10 @@
 
 > 2027-01-09, `aade21d3`. Rank 1. **Closed,** since [no loss is accepted now](../decisions/founding-again.md). What this page leaves open remains only where an earlier release accepted one.
 
+**Can 0.4.0 refuse such a store? Only in one case.** A store whose *latest* state is an accepted loss now counts as lost, whatever its operator says: `a_store_whose_loss_was_accepted_is_lost_whatever_its_operator_says`, in `safety`.
+The store that does the harm is from *before* the loss, so it holds no sign of it. Its peers logged one record each, which nobody signed, and which their next pruning dropped. To refuse *them* would refuse the sound history, and break the promise that stores open.
+What stays is part 1 below, and that 0.2.0 let no real network fork. So the row stays in the changelog, as does [Z2142](Z2142-a-lost-payment-covers-a-new-one.md)'s.
+
 A model found it, as a tester of real processes.
 
 **How it showed.** Operators accept a loss, and new payments are confirmed. One then restores a backup from before the loss, or a validator that was given up boots again. The others install its checkpoint, and a slot gets a second receipt. Move every such store and backup out of use.

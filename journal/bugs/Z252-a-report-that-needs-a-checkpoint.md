@@ -16,7 +16,7 @@ That came at 17 s. By then it had made up its quorum with the other old disk.
 
 ## The fix
 
-Once a validator [takes the word of peers in doubt](../../crates/validator-rules/src/rejoin.rs), it downloads a checkpoint that any peer's feed needs. The 3 s that it [waits for every peer](Z174-the-last-to-report.md) begin again for as long as that download is sure to succeed.
+Once a validator takes the word of peers in doubt, it downloads a checkpoint that any peer's feed needs. The 3 s that it [waits for every peer](Z174-the-last-to-report.md) begin again for as long as that download is sure to succeed.
 No message changed, and no rule was loosened. A reboot that a quorum of voters answers in time is as before.
 
 A checkpoint that no more than `f` peers show may be a liar's, so it gets only the 3 s. That is open, as [Z262](Z262-a-prompt-report-that-cannot-be-followed.md).

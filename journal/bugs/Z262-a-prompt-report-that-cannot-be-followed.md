@@ -19,7 +19,7 @@ A report counts only once its sender's feed has been followed. The last 3 s of a
 
 ## The fix
 
-While a validator's disk is full, and a peer has reported whose feed it has not followed, [its last 3 s do not run](../../crates/validator-rules/src/rejoin.rs). It only ever waits longer than before. No message or record changed.
+While a validator's disk is full, and a peer has reported whose feed it has not followed, its last 3 s do not run. It only ever waits longer than before. No message or record changed.
 
 ## What is left
 

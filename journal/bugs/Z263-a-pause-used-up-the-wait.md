@@ -13,7 +13,7 @@ The 3 s that a validator [waits for every peer](Z174-the-last-to-report.md) ran 
 
 ## The fix
 
-A gap between two ticks now [counts for half a second at most](../../crates/validator-rules/src/rejoin.rs) towards that wait. It always counts for that much, so the wait still ends, however slow the validator is.
+A gap between two ticks now counts for half a second at most towards that wait. It always counts for that much, so the wait still ends, however slow the validator is.
 By reading, six pauses in a row can therefore still use it up. That remains part of [V1](V1-old-disk.md).
 
 ## What it cost

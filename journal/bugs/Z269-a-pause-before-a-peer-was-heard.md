@@ -15,7 +15,7 @@ That fix allowed for a pause only in the last 3 s of a doubt. The 10 s before th
 
 ## The fix
 
-Peers are asked only in the last 3 of those 10 s. So [a pause now gives back](../../crates/validator-rules/src/rejoin.rs) what it took of those 3 s, less half a second. That wait never ends sooner than it did. No message or record changed.
+Peers are asked only in the last 3 of those 10 s. So a pause now gives back what it took of those 3 s, less half a second. That wait never ends sooner than it did. No message or record changed.
 This holds for a validator whose clock is within the bound. A faster one needed a fix of its own: [Z275](Z275-a-pause-on-a-fast-clock.md).
 
 ## What it cost

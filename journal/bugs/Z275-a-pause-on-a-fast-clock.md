@@ -12,7 +12,7 @@ It also showed with clocks 4 s and 30 s fast, but not with clocks 1.9 s fast or 
 ## The cause
 
 A validator takes its fence from its own clock, and asks nobody until the rules' time has passed that fence. Its peers' clocks hold the rules' time back, so on a fast clock it begins to ask late.
-But `awaits_voters_until`, in [`rejoin.rs`](../../crates/validator-rules/src/rejoin.rs), was 10 s after the fence was taken, however late it began to ask. Once that had passed, only the rules' time kept the wait going, and that runs on during a pause.
+But `awaits_voters_until`, in `rejoin.rs`, was 10 s after the fence was taken, however late it began to ask. Once that had passed, only the rules' time kept the wait going, and that runs on during a pause.
 
 ## The fix
 

@@ -15,7 +15,7 @@ While the rules' time is too near its fence, or below it, a validator asks nobod
 
 ## The fix
 
-One line in `allow_for_fast_clock`, in [`rejoin.rs`](../../crates/validator-rules/src/rejoin.rs): while it is too soon to ask, the last 3 s begin again. No message or record changed.
+One line in `allow_for_fast_clock`, in `rejoin.rs`: while it is too soon to ask, the last 3 s begin again. No message or record changed.
 
 ## What it cost
 

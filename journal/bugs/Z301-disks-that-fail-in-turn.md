@@ -19,7 +19,7 @@ By the same steps, 18 of 100 could fail two at a time. That was not run.
 
 ## The fix
 
-A double collect, in [`words.rs`](../../crates/safety/src/recovery/words.rs). A validator that does not vote has a *spell*: a random number, which is new at each start and whenever it stops voting. A position would not do, since one backup can be restored twice.
+A double collect, in `words.rs`. A validator that does not vote has a *spell*: a random number, which is new at each start and whenever it stops voting. A position would not do, since one backup can be restored twice.
 A doubter learns a peer's spell before it asks, and asks for it again with each poll of the clocks. So each excuse or report in doubt has a span in which its peer surely did not vote, measured by counting answers. Only answers whose spans share a point count together.
 There is no new timer or constant. A report from a voter needs no spell, so one reboot among voters sends nothing new. A reboot of all waits for one more poll, and polls are 500 ms apart.
 
@@ -36,7 +36,7 @@ A resumed snapshot of memory brings a spell back. Without an anchor, such a mach
 
 ## Tests
 
-[The model](../../crates/model/src/doubt.rs) now lets disks fail without end, and bounds those that have failed at once. With the old rule it finds this bug. It also breaks if spells repeat, if a spell is learnt only after the answer, or if answers are confirmed for different moments.
+The model now lets disks fail without end, and bounds those that have failed at once. With the old rule it finds this bug. It also breaks if spells repeat, if a spell is learnt only after the answer, or if answers are confirmed for different moments.
 
 In `traps/doubts.rs`, `a_doubter_does_not_excuse_a_peer_for_a_loss_that_it_has_since_recovered_from` is now a plain test. The two after it lose the same disk again, and hide a spell. The planted bugs are `words-hold-for-good` and `spells-repeat`.
 

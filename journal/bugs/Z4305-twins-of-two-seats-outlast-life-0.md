@@ -1,6 +1,9 @@
 # Z4305: Twins from before the switch can outlast every seat's leaving life 0
 
-> 2027-01-10, `66bc7c88`. Rank 2. **A likely limit, by the proof below.**
+> 2027-01-10, `66bc7c88`. Rank 2. **Closed, but among processes of earlier releases.**
+
+**Since [version 1 is deleted](../decisions/deleting-version-1.md), on 2027-01-10,** no process of this release votes in a life 0 that it may have shared. It doubts its store, and takes a new life. The proof below is about processes that run shipped code, and they can still do this. The changelog lists it among the faults of earlier releases.
+Its trap needed those processes, and went with them. `traps/switched.rs` has the new ones, with the planted bugs `a-store-of-version-1-keeps-life-0` and `a-store-that-was-leaving-keeps-life-0`.
 
 ## How it showed
 
@@ -36,7 +39,3 @@ So it is version 1's double spend ([U2](U2-a-twin-goes-unnoticed.md)), and lasts
 A twin of *this* build could stop once it has heard no peer for a while. That breaks P5 for a direct wallet that reaches validators which cannot reach each other, and a stray process is the one least likely to have been upgraded. Neither was built.
 
 [A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, accepted this proof for a part. It is open for a verifier that knows the roster.
-
-## Tests
-
-`leaving_life_0_shuts_out_the_twins_of_two_seats`, in [`traps/third_reading.rs`](../../crates/sim/tests/traps/third_reading.rs).

@@ -1,6 +1,6 @@
 # Z4308: A witness vouches for an old log that has grown elsewhere
 
-> 2027-01-10, `66bc7c88`. Rank 2. **Fixed under version 2. Open under version 1.**
+> 2027-01-10, `66bc7c88`. Rank 2. **Fixed.**
 
 ## How it showed
 
@@ -24,12 +24,11 @@ The witness's file is unchanged, so an upgrade costs no doubt. The planted bugs 
 
 Two other cures were weighed, and not built. A random tag for each start is also in a snapshot from that start. A running hash in every log costs a hash for each record, and a new form of the witness's file.
 
-## What is left
+## Version 1
 
-A log of version 1 has no keeper, and 0.2.0 must be able to read it, so the trace still works there. Until version 2 is open, reboot a machine before giving it a volume that has run elsewhere.
-The running hash would mend that too. So would a witness that holds where its log last voted, to compare with `end_at_restart`.
+Its logs have no keeper, so the trace worked there until [version 1 is deleted](../decisions/deleting-version-1.md). No witness now vouches for a store that last ran in it.
 
 ## Tests
 
-`a_witness_vouches_for_no_log_that_grew_elsewhere` and `nor_for_one_that_grew_by_claims_of_a_row`, in [`traps/third_reading.rs`](../../crates/sim/tests/traps/third_reading.rs). `nor_does_it_under_version_1` is expected to fail.
+`a_witness_vouches_for_no_log_that_grew_elsewhere` and `nor_for_one_that_grew_by_claims_of_a_row`, in [`traps/third_reading.rs`](../../crates/sim/tests/traps/third_reading.rs). `nor_does_it_after_a_switch` plays it on a network that began in version 1.
 The walk in [`traps/histories.rs`](../../crates/sim/tests/traps/histories.rs) no longer reboots to avoid it.

@@ -1,6 +1,6 @@
 # Z4780: A standby that peers cannot dial never hears that version 2 is open
 
-> 2027-01-10, `ac682283`. Rank 3. **Open.**
+> 2027-01-10, `ac682283`. Rank 3. **Fixed.**
 
 **Found by** the outside check, [during an upgrade from 0.2.0](../runs/upgrading-from-0.2.0.md#the-outside-check-and-scenarios).
 
@@ -11,15 +11,15 @@ It gave no vote, payments went on, and every other check held. In the same run, 
 
 ## The cause
 
-This is from the logs and from reading, and no test has confirmed it. A validator [tells its peers its rank](../../crates/validator-rules/src/roster.rs), and one that knows of no roster asks nothing. Peers tell only the seat's address.
+A validator [tells its peers its rank](../../crates/validator-rules/src/roster.rs), and one that knows of no roster asks nothing. Peers tell only the seat's address.
 So the standby went on recovering by version 1's rules, which its peers had left.
 
 ## The fix
 
-There is none yet. A validator that is not voting could ask each peer for its rosters, even if it knows of none.
+Since [version 1 is deleted](../decisions/deleting-version-1.md), an empty store does not start on such a folder, and says to run `lantern roster fetch`. A store that has seen version 2 open starts on any folder, and may then turn out to have lost its log. So a validator whose chain does not reach version 2 also asks its peers for rosters.
 
-The guides already avoid it: run `lantern roster fetch` for the standby's folder too, or start it where the validator's address leads.
+**Cost.** One question to each peer, until one answers.
 
 ## Tests
 
-By hand: `scripts/check-promises NEW/lantern -upgrade-from OLD/lantern -seed 2 -excuse P8/undecided`. It has run to its end once. There is none in CI.
+`an_empty_standby_whose_folder_lacks_the_roster_asks_for_it`, in [`traps/switched.rs`](../../crates/sim/tests/traps/switched.rs), and the refusals in [`old_stores.rs`](../../crates/cli/tests/validator/old_stores.rs).

@@ -20,7 +20,7 @@ The keeper is the witness, or one claim of one row at one address. It is logged 
 
 The design had each seat take an ordinary new life. That gives no vote until it is admitted, so beside `f` silent liars each move stopped payments for 12 s (T14).
 
-**A voter now takes a *name*, and votes all along** ([`leaving.rs`](../../crates/safety/src/lives/leaving.rs)). A name is a life below all that a start can pick. The process signs under it and under life 0, until `r` voters have reported. Then it has left.
+**A voter now takes a *name*, and votes all along** (`leaving.rs`). A name is a life below all that a start can pick. The process signs under it and under life 0, until `r` voters have reported. Then it has left.
 Its store is whole, so the name adds no history. If liars never report, the seat never leaves, and is as safe as it was.
 
 | Option | Why it lost |
@@ -41,6 +41,6 @@ Its store is whole, so the name adds no history. If liars never report, the seat
 | Model | States | Counterexamples |
 |---|---|---|
 | [`keepers.rs`](../../crates/model/src/keepers.rs): two machines, two addresses, four votes | 346,729 | 3 for rules that are removed, and 2 for the limits V1a and U3 |
-| [`names.rs`](../../crates/model/src/names.rs): four seats, and two processes in life 0 | 40,977 | 3, and 1 for the race |
+| `names.rs`: four seats, and two processes in life 0 | 40,977 | 3, and 1 for the race |
 
 They are separate from `lineups.rs`, and nothing checks the three together. In `keepers.rs` a start and its vote are one step. Only traps check that a founder with an anchor takes life 0 from that row alone.

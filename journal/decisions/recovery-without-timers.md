@@ -10,11 +10,11 @@ The deadline lived outside `safety`, and ten fields there and eleven in `rejoin.
 
 ## The decision
 
-**A count ends a doubt, and no wait does.** The count is in [`roll.rs`](../../crates/safety/src/recovery/roll.rs). The phase is one enum, whose states own their data. Joining consumes a `Clearance`, and a report is adopted
+**A count ends a doubt, and no wait does.** The count is in `roll.rs`. The phase is one enum, whose states own their data. Joining consumes a `Clearance`, and a report is adopted
 with the `Question` that names its peer, fence and page.
 
 A doubt ends with `2f + 1` voters' reports, or with `2f + 1` from voters and doubters if at most `m` peers are missing. That survives exactly `n − 2f − 1 − m` forgetful disks at once. At first they were counted over the whole doubt ([Z301](../bugs/Z301-disks-that-fail-in-turn.md)).
-[The model](../../crates/model/src/doubt.rs) checks both sides of that bound for every `m` at 4, 5, 7, 8 and 10 validators. It was also run once at 11 and 13.
+The model checks both sides of that bound for every `m` at 4, 5, 7, 8 and 10 validators. It was also run once at 11 and 13.
 
 | `m`, among 100 | Disks survived | What stops a reboot of a third or more |
 |---|---|---|

@@ -9,7 +9,7 @@ A validator votes again once enough peers have *not* shown it something: a lock,
 
 ## The decision
 
-[`evidence.rs`](../../crates/safety/src/evidence.rs) lists the questions, and makes every count. A peer that doubts its disk, or whose successor is known, counts only if every peer has answered at one moment. One that recovers never counts, but its answer helps to make up "every".
+`evidence.rs` lists the questions, and makes every count. A peer that doubts its disk, or whose successor is known, counts only if every peer has answered at one moment. One that recovers never counts, but its answer helps to make up "every".
 
 The validator that asks decides, from a message that `619b9194` already sends. So the wire and the store are unchanged.
 

@@ -23,7 +23,7 @@ def sized(width, *parts):
     return len(b"".join(parts)).to_bytes(width, "big") + b"".join(parts)
 
 
-ERRORS = ["Invalid", "Forbidden", "NotReady", "Busy", "Early", "Fenced", "Unsettled", "NotKept"]
+ERRORS = ["Invalid", "Forbidden", "NotReady", "Busy", "Early", "Fenced", "Unsettled", "NotKept", "Undecided"]
 REFUSALS = ["Gap", "Unfunded", "Unopened", "Conflict", "Settled", "TooDeep"]
 
 
@@ -62,7 +62,7 @@ class Wire:
                 ext(13, [0, 2, 8, 7]),
                 ext(19, [1, 2]),
                 ext(20, [1, 2]),
-                ext(16, sized(2, sized(1, b"lantern/5"))),
+                ext(16, sized(2, sized(1, b"lantern/6"))),
                 ext(51, sized(2, b"\0\x1d", sized(2, sodium.crypto_scalarmult_base(share)))),
             ),
         )

@@ -49,7 +49,7 @@ pub enum Args {
 pub struct DraftArgs {
     /// The files that operators wrote with `lantern roster describe`
     descriptors: Vec<PathBuf>,
-    /// Raise the version of the rules. Version 1 lets frozen accounts thaw
+    /// Raise the version of the rules
     #[arg(long, value_name = "VERSION")]
     protocol: Option<u32>,
     /// Write the draft that validators are bound to, and not a new one

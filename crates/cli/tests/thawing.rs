@@ -301,7 +301,7 @@ async fn on_a_network_from_before_lanes_wallets_learn_of_thawing_and_operators_p
     assert_eq!(operate(2, "revoke").ok()["revoked"], true);
     awaits("no_approval");
     operate(2, "approve roster.json").ok();
-    assert_eq!(net.run("roster status --until 2").ok()["protocol"], 1);
+    assert_eq!(net.run("roster status --until 2").ok()["protocol"], 2);
     operate(2, "approve rival.json").fails("does not follow roster 2");
 
     std::fs::remove_file(net.path("localnet/network/rosters.json")).unwrap();

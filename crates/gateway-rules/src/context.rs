@@ -126,9 +126,8 @@ impl Context {
         self.ask(self.peers.up().collect(), request)
     }
 
-    /// Sends a request whose answers belong with those of an earlier one. It leaves out whoever could not decode it.
+    /// Sends a request whose answers belong with those of an earlier one.
     pub fn ask_again(&mut self, id: RequestId, mut to: Vec<ValidatorId>, request: Request) {
-        to.retain(|&validator| self.peers.speaks(validator, request.version()));
         if let Request::Receipt(..) = request {
             self.owed.ask(self.now, id, &mut to);
         }

@@ -124,8 +124,6 @@ pub enum Input {
     Reply(ValidatorId, Verified<ReplyFrame>),
     /// A link opened or broke.
     Link { validator: ValidatorId, up: bool },
-    /// A validator's link has agreed on this version of the wire. Until then it is taken to speak the newest.
-    Speaks { validator: ValidatorId, version: u8 },
     /// A sibling spoke, on the link that proves its key. It is the same operator's, so it is believed.
     Sibling(SiblingId, SiblingMessage),
     /// The link on which we speak to a sibling opened or broke. Each starts broken.

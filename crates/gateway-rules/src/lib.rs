@@ -140,7 +140,6 @@ impl Gateway {
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
             Input::Reply(from, answer) => self.hear(from, answer.into_inner()),
             Input::Link { validator, up } => self.submit.set_link(context, validator, up),
-            Input::Speaks { validator, version } => context.peers.set_version(validator, version),
             Input::Sibling(from, message) => self.submit.hear_sibling(context, from, message),
             Input::SiblingLink { sibling, up } => {
                 self.submit.set_sibling_link(context, sibling, up)

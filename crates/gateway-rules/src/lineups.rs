@@ -1,18 +1,16 @@
-//! The lineup that batches and reads name. It is the zero one until the network has version 2.
+//! The lineup that batches and reads name.
 //!
 //! A validator shows each claim some seconds before it raises a floor to it. So a gateway that asks with every poll is refused only
 //! when it has just started, and that refusal brings the claims too.
 
 use lantern_core::LineupMaker;
 use lantern_protocol::{
-    Lineup, Network, Protocol, Rosters, ValidatorId,
+    Lineup, Network, Rosters, ValidatorId,
     wire::{Request, ShownClaims},
 };
 use std::collections::BTreeSet;
 
 pub struct Lineups {
-    /// Before version 2, validators refuse every other lineup. So a liar's claim must not be believed then.
-    is_open: bool,
     maker: LineupMaker,
     /// The validators that have not heard of the life that we name for them. It may be a dead twin's, which a liar has shown us.
     unaware: BTreeSet<ValidatorId>,
@@ -21,7 +19,6 @@ pub struct Lineups {
 impl Lineups {
     pub fn new(network: &Network) -> Self {
         Self {
-            is_open: network.rosters().protocol() >= Protocol::LINEUPS,
             maker: LineupMaker::new(network.committee()),
             unaware: BTreeSet::new(),
         }
@@ -29,9 +26,7 @@ impl Lineups {
 
     /// Returns whether `rosters` change which claims count.
     pub fn follow(&mut self, rosters: &Rosters) -> bool {
-        let is_open = rosters.protocol() >= Protocol::LINEUPS;
-        let has_opened = is_open && !std::mem::replace(&mut self.is_open, true);
-        self.maker.follow(rosters.committee()) || has_opened
+        self.maker.follow(rosters.committee())
     }
 
     /// The lineup to name now.
@@ -44,9 +39,6 @@ impl Lineups {
         &mut self,
         up: impl Iterator<Item = ValidatorId>,
     ) -> Vec<(Vec<ValidatorId>, Request)> {
-        if !self.is_open {
-            return Vec::new();
-        }
         let unaware = std::mem::take(&mut self.unaware);
         let question = |theirs| Request::Claims(self.current().clone(), theirs);
         let others = (
@@ -58,9 +50,7 @@ impl Lineups {
     }
 
     pub fn hear(&mut self, from: ValidatorId, shown: &ShownClaims) {
-        if self.is_open {
-            self.maker.learn(&shown.claims);
-            self.unaware.extend(shown.wants_own.then_some(from));
-        }
+        self.maker.learn(&shown.claims);
+        self.unaware.extend(shown.wants_own.then_some(from));
     }
 }

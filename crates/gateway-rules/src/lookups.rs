@@ -239,7 +239,7 @@ impl Lookups {
         }
     }
 
-    pub fn hear(&mut self, context: &Context, from: ValidatorId, id: RequestId, reply: Reply) {
+    pub fn hear(&mut self, from: ValidatorId, id: RequestId, reply: Reply) {
         let Some(lookup) = self
             .open
             .get_mut(&id)
@@ -254,9 +254,8 @@ impl Lookups {
             }
             Reply::Rejected(RequestError::NotKept) => drop(lookup.not_kept.insert(from)),
             Reply::Rejected(why @ (RequestError::Unsettled | RequestError::Undecided)) => {
-                let is_outright = why == RequestError::Unsettled && context.peers.speaks(from, 6);
                 lookup.unsettled.insert(from);
-                lookup.undecided += usize::from(!is_outright);
+                lookup.undecided += usize::from(why == RequestError::Undecided);
             }
             Reply::Rejected(RequestError::Busy) => lookup.may_be_held = true,
             Reply::Rejected(RequestError::Fenced) => drop(lookup.refusers.insert(from)),

@@ -19,8 +19,6 @@ use std::{collections::VecDeque, ops::Range};
 #[derive(Clone, Default)]
 struct Peer {
     down: bool,
-    /// The version of the wire that its link agreed on.
-    version: Option<u8>,
     /// When its link last opened.
     connected: Instant,
     /// When it last broke.
@@ -143,18 +141,6 @@ impl Peers {
             down: peer.down,
             ..Peer::default()
         };
-    }
-
-    pub fn set_version(&mut self, validator: ValidatorId, version: u8) {
-        if let Some(peer) = self.peers.get_mut(usize::from(validator)) {
-            peer.version = Some(version);
-        }
-    }
-
-    /// Whether it understands what came with that `version` of the wire.
-    pub fn speaks(&self, validator: ValidatorId, version: u8) -> bool {
-        let peer = self.peers.get(usize::from(validator));
-        peer.is_none_or(|peer| peer.version.is_none_or(|agreed| agreed >= version))
     }
 
     pub fn is_up(&self, validator: ValidatorId) -> bool {

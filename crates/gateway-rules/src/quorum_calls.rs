@@ -20,7 +20,7 @@ use super::{
     seen::Seen,
     tuning::{quorum_calls as tuning, reads::MAX_OPEN},
 };
-use call::{QuorumCall, able, is_look, is_small, size, subject};
+use call::{QuorumCall, is_look, is_small, size, subject};
 use lantern_core::{Backoff, FIRST_RETRY, READ_LIFETIME, SILENT_AFTER};
 use lantern_protocol::{
     CreditsQuery, Lineup, Receipt, Slot, ValidatorId,
@@ -92,10 +92,10 @@ impl QuorumCalls {
         query: UndecidedQuery,
     ) {
         let lineup = context.lineups.current().clone();
-        let mut request = Request::UndecidedOrBlocked(query.query, query.after, lineup.clone());
-        if !query.blocked || able(context, &request).count() < context.network.quorum() {
-            request = Request::Undecided(query.query, query.after, lineup);
-        }
+        let request = match query.blocked {
+            true => Request::UndecidedOrBlocked(query.query, query.after, lineup),
+            false => Request::Undecided(query.query, query.after, lineup),
+        };
         let mut unattended = self
             .open
             .iter_mut()
@@ -141,7 +141,7 @@ impl QuorumCalls {
         query: CreditsQuery,
     ) -> Result<(), Code> {
         let request = Request::Credits(query);
-        let to: Vec<_> = able(context, &request).collect();
+        let to: Vec<_> = context.peers.up().collect();
         if to.len() <= context.network.faults() {
             return Err(Code::Unavailable);
         }

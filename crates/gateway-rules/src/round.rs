@@ -318,7 +318,7 @@ impl Round {
             // Honest validators have yet to reply, and would come to this batch before any other.
             None => end,
             Some(took) if stragglers_are_few => after(took + took / 2),
-            // A batch that is older than the delay bound may have been fenced off by an honest validator. Then only a
+            // A batch that is older than the delay bound may have been refused by an honest validator. Then only a
             // new batch will do, so it waits just for the votes that are close behind.
             Some(took) => after(took * 2).max(self.issued + delay_bound),
         };

@@ -34,11 +34,6 @@ const ALL_HEARD: Slot = Slot {
 };
 
 impl SiblingMessage {
-    /// Whether a sibling that speaks this `version` of the wire can decode it. If not, it can do without.
-    pub fn is_known_in(&self, version: u8) -> bool {
-        version >= 6 || !matches!(self, Self::Holds(_) | Self::Lacks(_))
-    }
-
     pub(super) fn unconfirmed(mut slots: Vec<Slot>, failure: Failure) -> Self {
         slots.extend((failure.has_heard_all == Some(true)).then_some(ALL_HEARD));
         Self::Unconfirmed(slots, failure)

@@ -63,7 +63,7 @@ pub mod flow {
     /// the next burst.
     pub const REGROWTH: usize = 32;
 
-    /// Batches must come back well within the three seconds after which a validator may fence them off.
+    /// Batches must come back well within the three seconds after which a validator may refuse them.
     pub const LONGEST_SPAN: Duration = Duration(2_000);
 
     /// How many repeats so many `receipts` pay for, with the `votes` of their certificate. Repeats then add a small part to what

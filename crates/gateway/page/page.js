@@ -32,7 +32,7 @@ async function amount(units) {
 function state({ reachable, voting, status }) {
   if (!reachable || !status) return ["Unreachable", "bad"];
   if (status.phase === "voting") return voting ? ["Voting", "good"] : ["Refusing", "bad"];
-  if (status.phase === "full") return ["Full or fenced", "bad"];
+  if (status.phase === "full") return ["Full", "bad"];
   return [{ joining: "Joining", doubting: "Doubting its disk" }[status.phase] ?? "Recovering", "warn"];
 }
 

@@ -60,7 +60,9 @@ pub struct Server {
 impl Server {
     /// Reads every file that `config` names, and binds its ports, on the current tokio runtime.
     pub fn bind(config: Config) -> Result<Self, Error> {
-        let NetworkFolder { network, peers } = NetworkFolder::load_to_serve(&config.network)?;
+        let folder = NetworkFolder::load(&config.network)?;
+        folder.check_rules(&config.network)?;
+        let NetworkFolder { network, peers } = folder;
         let key = config
             .key
             .as_ref()

@@ -52,7 +52,7 @@ async fn poll_claims(link: Weak<Link>, maker: Arc<Mutex<LineupMaker>>, network: 
     while let Some(link) = link.upgrade() {
         lock(&maker).follow(network.rosters().committee());
         let request = Request::Claims(lock(&maker).lineup().clone(), None);
-        if link.is_up() && link.version() >= request.version() {
+        if link.is_up() {
             link.send(Frame::new(&RequestFrame {
                 id: UNASKED,
                 request,
@@ -107,7 +107,7 @@ impl Line {
             folder.dialer(validator, identity),
             LinkLimits::default(),
             move |event| match event {
-                LinkEvent::Up(_) => {
+                LinkEvent::Up => {
                     let mut asks = lock(&shared);
                     asks.up = true;
                     asks.connections += 1;

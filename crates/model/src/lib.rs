@@ -8,20 +8,13 @@
 //! - [`parts`] has a read whose queries are answered apart.
 //! - [`proposals`] has the counters that may witness a read.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
-//! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.
 //! - [`anchor`] has one validator, its copies, and the row that tells them apart.
-//! - [`takeover`] has a row that is restored after a standby has taken over, and the peers that know better.
-//! - [`tenure`] has those peers lose their disks, and learn again of a successor or an enrolment.
-//! - [`denials`] has them doubt their disks, or be replaced themselves, while a replaced process asks them.
-//! - [`rivals`] has two processes with one key and no anchor, on any clocks.
-//! - [`moves`] has a key that goes from anchor to anchor, and the files that it leaves behind.
 //! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`lineups`] has lives, floors, the three counts and new keys, among four to eight.
 //! - [`keepers`] has the witness and the rows that keep a life to one history, as anchors are added, moved and dropped.
 //! - [`witnesses`] has a witness that knows only a length, while volumes are cloned and moved.
 //! - [`images`] has a machine that comes back from before a vote or a word, and the row or the peers that stop it.
-//! - [`names`] has a seat that leaves life 0 while it votes, beside a twin.
 //! - [`ballots`] has the choice of a roster, across lives.
 //! - [`shares`] has the shares of a short receipt, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
@@ -31,30 +24,26 @@
 //! counterexample, which shows both that the rule is needed and that the model can fail.
 //!
 //! These are models written from the rules of a validator, not their code, which the simulator runs.
-//! They leave out paging, timers, floods, and clocks that step back.
+//! They leave out paging, timers and floods.
+//!
+//! Where recovery is not the subject, lineups are boiled down to a count of the disks that have been lost. A batch names the count
+//! at which it was made, and a *fence* stands for the floors: it refuses every batch up to one count.
 
 pub mod anchor;
 mod attack;
 pub mod ballots;
 pub mod checkpoints;
 pub mod credits;
-pub mod denials;
-pub mod doubt;
 pub mod images;
 pub mod keepers;
 pub mod lanes;
 pub mod lineups;
-pub mod moves;
-pub mod names;
 pub mod parts;
 pub mod payments;
 pub mod proposals;
-pub mod rivals;
 pub mod rosters;
 pub mod send_log;
 pub mod shares;
-pub mod takeover;
-pub mod tenure;
 pub mod witnesses;
 
 pub use attack::Finding;
@@ -68,7 +57,7 @@ const HONEST: usize = 3;
 /// How many of them make a quorum with the liar.
 const ENOUGH: usize = 2;
 
-/// A time, in units of Δ. The clock moves on only when a disk is lost, since only fences tell times apart.
+/// How many disks have been lost so far.
 type Time = u8;
 
 /// A set of small numbers, one bit each.
@@ -106,20 +95,14 @@ pub trait Searchable:
 }
 
 impl Searchable for anchor::Scenario {}
-impl Searchable for moves::Scenario {}
 impl Searchable for parts::Scenario {}
 impl Searchable for payments::Scenario {}
 impl Searchable for proposals::Scenario {}
 impl Searchable for checkpoints::Scenario {}
-impl Searchable for denials::Scenario {}
-impl Searchable for doubt::Scenario {}
-impl Searchable for rivals::Scenario {}
 impl Searchable for rosters::Scenario {}
 impl Searchable for send_log::Scenario {}
 impl Searchable for shares::Scenario {}
 impl Searchable for credits::Scenario {}
-impl Searchable for takeover::Scenario {}
-impl Searchable for tenure::Scenario {}
 
 /// Visits every reachable state of `model`, breadth first. Stops once `property` fails, or else any.
 pub fn explore(model: impl Searchable, property: Option<&'static str>) -> Outcome {

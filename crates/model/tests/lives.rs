@@ -1,6 +1,6 @@
 //! What `lineups.rs` takes for granted: a life has one history, and a seat that has left life 0 is rid of its twins.
 
-use lantern_model::{Finding, images, keepers, names, witnesses};
+use lantern_model::{Finding, images, keepers, witnesses};
 
 fn holds(finding: Finding) {
     assert_eq!(finding.schedule, None);
@@ -76,18 +76,5 @@ fn each_rule_against_images_is_needed_and_each_limit_is_real() {
         (SeesNothing, APeerVotedBeforeItHeard),
     ] {
         breaks(flaw, images::Case(image, Some(flaw)).attack());
-    }
-}
-
-#[test]
-fn no_vote_after_leaving_life_0_has_a_rival() {
-    holds(names::Case(None).attack());
-}
-
-#[test]
-fn each_rule_of_names_is_needed_and_the_race_is_real() {
-    use names::Flaw::*;
-    for flaw in [NeedsNoDenials, AdoptsNoLocks, OneReportFewer, Race] {
-        breaks(flaw, names::Case(Some(flaw)).attack());
     }
 }

@@ -5,7 +5,9 @@
 //! `rosters.json`, if it is there, holds the rosters that had opened when it was fetched. Each proves itself.
 
 use crate::{Dialer, make_folder, parse_json, parse_toml, replace_file};
-use lantern_protocol::{Genesis, Network, Rosters, SecretKey, ValidatorId, api::RosterList};
+use lantern_protocol::{
+    Genesis, Network, Protocol, Rosters, SecretKey, ValidatorId, api::RosterList,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
@@ -125,16 +127,20 @@ impl NetworkFolder {
         Ok(Self { network, peers })
     }
 
-    /// As [`Self::load`], for a validator or a gateway. Those serve only a network that is known to thaw.
-    pub fn load_to_serve(path: &Path) -> Result<Self, FileError> {
-        let folder = Self::load(path)?;
-        if !folder.network.thaws() {
-            let why = "this network was founded before accounts could thaw, and the folder has no roster that lets them. \
-                Nothing was changed. If that roster has opened, run `lantern roster fetch` for this folder. If not, go back to \
-                release 0.2.0, have a quorum of operators approve `lantern roster draft --protocol 1`, fetch it, and then upgrade";
-            return Err(FileError::new(path, why));
-        }
-        Ok(folder)
+    /// Fails unless this folder, which is at `path`, shows the rules that validators and gateways run.
+    pub fn check_rules(&self, path: &Path) -> Result<(), FileError> {
+        let version = self.network.protocol();
+        let cure = match version {
+            _ if version >= Protocol::LINEUPS => return Ok(()),
+            Protocol::THAWS => "",
+            _ => "switch on thawing with release 0.2.0, and ",
+        };
+        let why = format!(
+            "this folder shows version {version} of the rules, and this release runs only version 2. Nothing was changed. If that \
+             has opened, run `lantern roster fetch` for this folder. If not, {cure}open version 2 with release 0.3.0: have a quorum \
+             of operators approve `lantern roster draft --protocol 2`, fetch it, and then upgrade"
+        );
+        Err(FileError::new(path, why))
     }
 
     /// Reads the addresses at `path` again, for a server that runs on `network`.

@@ -1,12 +1,12 @@
 //! The file that holds a validator's or a gateway's key.
 //!
 //! Only its owner may read it, it is never overwritten, and no error quotes it. A key that was made
-//! for a test says so, and a real network refuses it. A validator's key may name its store's volume and its anchor, in its last lines.
+//! for a test says so, and a real network refuses it. A validator's key may name its store's volume, in its last line.
 //! The seed may be sealed, under a passphrase in the file that `LANTERN_KEY_PASSPHRASE_FILE` names.
 
 use crate::FileError;
 use lantern_passphrase::Sealed;
-use lantern_protocol::{Millis, Network, SecretKey};
+use lantern_protocol::{Network, SecretKey};
 use serde::Deserialize;
 use std::{
     fs::{self, File},
@@ -25,10 +25,6 @@ const PASSPHRASE_FILE: &str = "LANTERN_KEY_PASSPHRASE_FILE";
 pub struct KeyFile {
     seed: Zeroizing<[u8; 32]>,
     test: bool,
-    anchor: Option<String>,
-    anchor_id: Option<String>,
-    anchor_after: Option<Millis>,
-    anchor_left: Option<Millis>,
     volume: Option<PathBuf>,
 }
 
@@ -37,23 +33,16 @@ struct Text {
     test: bool,
     seed: Option<Zeroizing<String>>,
     sealed: Option<Sealed>,
-    anchor: Option<String>,
-    anchor_id: Option<String>,
-    anchor_after: Option<Millis>,
-    anchor_left: Option<Millis>,
     volume: Option<PathBuf>,
 }
 
-/// An anchor's name, its id, and the `attested` of the key's last leaving before it was enrolled there.
-type Enrolment<'a> = (&'a str, Option<&'a str>, Option<Millis>);
-
 /// A key file's `text` as far as its last other setting, and the comments that follow that.
-fn without_anchor(text: &str) -> (&str, String) {
+fn without_volume(text: &str) -> (&str, String) {
     let (mut kept, mut comments) = (text.trim_end(), String::new());
     while let Some((before, last)) = kept.rsplit_once('\n') {
         if last.trim_start().starts_with('#') {
             comments = format!("{last}\n{comments}");
-        } else if !last.trim_start().starts_with("anchor") && !last.starts_with("volume") {
+        } else if !last.starts_with("volume") {
             break;
         }
         kept = before.trim_end();
@@ -66,27 +55,12 @@ fn volume_line(volume: Option<&Path>) -> String {
     quoted.map_or(String::new(), |it| format!("volume = {it}\n"))
 }
 
-/// The name goes last, where an older build looks for it.
-fn anchor_lines(enrolment: Option<Enrolment>, left: Option<Millis>) -> String {
-    let Some((name, id, after)) = enrolment else {
-        return left.map_or(String::new(), |it| format!("anchor_left = {it}\n"));
-    };
-    let after = after.map(|it| format!("anchor_after = {it}\n"));
-    let id = id.map(|it| format!("anchor_id = {}\n", toml::Value::from(it)));
-    let name = format!("anchor = {}\n", toml::Value::from(name));
-    String::from_iter([after, id, Some(name)].into_iter().flatten())
-}
-
 impl KeyFile {
     /// A new random key, for a test network or a real one.
     pub fn generate(test: bool) -> Self {
         Self {
             seed: Zeroizing::new(lantern_protocol::entropy::fresh()),
             test,
-            anchor: None,
-            anchor_id: None,
-            anchor_after: None,
-            anchor_left: None,
             volume: None,
         }
     }
@@ -96,10 +70,6 @@ impl KeyFile {
         Self {
             seed: Zeroizing::new(seed),
             test: true,
-            anchor: None,
-            anchor_id: None,
-            anchor_after: None,
-            anchor_left: None,
             volume: None,
         }
     }
@@ -114,64 +84,22 @@ impl KeyFile {
         self.test
     }
 
-    /// The anchor that it is enrolled in, and must not run without.
-    pub fn anchor(&self) -> Option<&str> {
-        self.anchor.as_deref()
-    }
-
-    /// The name of that anchor, the id that its table holds, and the leaving that the enrolment follows. An older file has only the name.
-    pub fn enrolment(&self) -> Option<Enrolment<'_>> {
-        Some((self.anchor()?, self.anchor_id.as_deref(), self.anchor_after))
-    }
-
-    /// The least `attested` of a leaving that ends every enrolment which this file has had. Zero if it shows none.
-    pub fn least_leaving(&self) -> Millis {
-        let after = self.anchor_after.or(self.anchor().map(|_| 0));
-        (after.map(|it| it.saturating_add(1)).max(self.anchor_left)).unwrap_or(0)
-    }
-
-    /// Durably names an anchor in the file at `path`, or none. Only the last lines are touched, so the key is never at risk, and
-    /// the folder need not be writable.
-    pub fn set_anchor(path: &Path, anchor: Option<Enrolment>) -> Result<(), FileError> {
-        Self::set_last_lines(path, Self::load(path)?.volume(), anchor, None)
-    }
-
-    /// Likewise names no anchor, but the `attested` of the `leaving` that the next enrolment must follow.
-    pub fn set_left(path: &Path, leaving: Millis) -> Result<(), FileError> {
-        Self::set_last_lines(path, Self::load(path)?.volume(), None, Some(leaving))
-    }
-
     /// The mount point of the volume that its validator's store was made on.
     pub fn volume(&self) -> Option<&Path> {
         self.volume.as_deref()
     }
 
-    /// Likewise names that `volume`.
+    /// Durably names that `volume` in the file at `path`. Only what follows its last other setting is touched, so the key is never
+    /// at risk, and the folder need not be writable.
     pub fn set_volume(path: &Path, volume: &Path) -> Result<(), FileError> {
-        let old = Self::load(path)?;
-        Self::set_last_lines(path, Some(volume), old.enrolment(), old.anchor_left)
-    }
-
-    fn set_last_lines(
-        path: &Path,
-        volume: Option<&Path>,
-        anchor: Option<Enrolment>,
-        left: Option<Millis>,
-    ) -> Result<(), FileError> {
         let write = || -> io::Result<()> {
             let text = Zeroizing::new(fs::read_to_string(path)?);
-            let (kept, comments) = without_anchor(&text);
+            let (kept, comments) = without_volume(&text);
             // An operator may have put it further up.
-            let volume = volume.filter(|_| !kept.lines().any(|it| it.starts_with("volume")));
-            let lines = format!(
-                "\n{comments}{}{}",
-                volume_line(volume),
-                anchor_lines(anchor, left)
-            );
-            let whole = Zeroizing::new(format!("{kept}{lines}"));
-            if crate::parse_toml::<serde::de::IgnoredAny>(&whole).is_err() {
-                return Err(io::Error::other("`anchor` must be its last setting"));
+            if kept.lines().any(|it| it.starts_with("volume")) {
+                return Ok(());
             }
+            let lines = format!("\n{comments}{}", volume_line(Some(volume)));
             let file = File::options().write(true).open(path)?;
             // A kill before the file is cut must leave no stump of a line.
             let padded = format!("{lines:\n<0$}", text.len() - kept.len());
@@ -179,17 +107,7 @@ impl KeyFile {
             file.set_len((kept.len() + lines.len()) as u64)?;
             file.sync_all()
         };
-        let failed = |error| {
-            FileError::new(
-                path,
-                format!("cannot change which anchor or volume it names: {error}"),
-            )
-        };
-        write().map_err(failed)?;
-        match Self::load(path)?.enrolment() == anchor {
-            true => Ok(()),
-            false => Err(FileError::new(path, "`anchor` must be its last line")),
-        }
+        write().map_err(|why| FileError::new(path, format!("cannot name a volume in it: {why}")))
     }
 
     /// Writes it durably to `path`, which must not exist. It is encrypted if the environment gives a passphrase.
@@ -207,7 +125,7 @@ impl KeyFile {
         write().map_err(|error| FileError::new(path, error))
     }
 
-    /// Puts the file at `path` under a new `passphrase` or none, whole or not at all. It keeps its owner and its anchor.
+    /// Puts the file at `path` under a new `passphrase` or none, whole or not at all. It keeps its owner and its volume.
     pub fn set_passphrase(path: &Path, passphrase: Option<&str>) -> Result<Self, FileError> {
         let key = Self::load(path)?;
         let write = || -> io::Result<()> {
@@ -235,7 +153,6 @@ impl KeyFile {
             writeln!(file, "seed = \"{}\"", *seed)?;
         }
         file.write_all(volume_line(self.volume()).as_bytes())?;
-        file.write_all(anchor_lines(self.enrolment(), self.anchor_left).as_bytes())?;
         file.sync_all()
     }
 
@@ -266,10 +183,6 @@ impl KeyFile {
         Ok(Self {
             seed,
             test: text.test,
-            anchor: text.anchor,
-            anchor_id: text.anchor_id,
-            anchor_after: text.anchor_after,
-            anchor_left: text.anchor_left,
             volume: text.volume,
         })
     }
@@ -311,50 +224,21 @@ fn passphrase() -> Result<Option<&'static str>, String> {
     }
 }
 
-/// Bug Z1449.
+/// Bugs Z1449 and O19. Version 1 of the rules named anchors in the file.
 #[test]
-fn a_key_file_that_ends_in_a_comment_can_change_its_anchor() {
+fn a_key_file_keeps_its_comments_and_its_volume() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("key");
     KeyFile::generate(true).create(&path).unwrap();
-    KeyFile::set_anchor(&path, Some(("db", None, None))).unwrap();
-    fs::write(&path, fs::read_to_string(&path).unwrap() + "# backed up").unwrap();
+    let old_lines = "anchor_after = 7\nanchor = \"db\"\n# backed up";
+    fs::write(&path, fs::read_to_string(&path).unwrap() + old_lines).unwrap();
 
-    for anchor in [Some(("db", Some("1d"), Some(7))), None] {
-        KeyFile::set_anchor(&path, anchor).unwrap();
-        assert_eq!(KeyFile::load(&path).unwrap().enrolment(), anchor);
+    for volume in ["/mnt/a longer name", "/mnt/a b"].map(Path::new) {
+        KeyFile::set_volume(&path, volume).unwrap();
+        assert_eq!(KeyFile::load(&path).unwrap().volume(), Some(volume));
         assert!(fs::read_to_string(&path).unwrap().contains("# backed up"));
     }
-}
-
-/// Bug Z1988.
-#[test]
-fn a_key_file_remembers_its_leaving_through_a_change_of_passphrase() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("key");
-    let least = || KeyFile::load(&path).unwrap().least_leaving();
-    KeyFile::generate(true).create(&path).unwrap();
-    assert_eq!(least(), 0);
-    for (after, expected) in [(None, 1), (Some(7), 8)] {
-        KeyFile::set_anchor(&path, Some(("db", Some("1d"), after))).unwrap();
-        assert_eq!(least(), expected);
-    }
-    KeyFile::set_left(&path, 9).unwrap();
-    assert_eq!(KeyFile::set_passphrase(&path, None).unwrap().anchor(), None);
-    assert_eq!(least(), 9);
-}
-
-/// Bug O19.
-#[test]
-fn a_key_file_keeps_its_volume_through_every_other_change() {
-    let folder = tempfile::tempdir().unwrap();
-    let (path, volume) = (folder.path().join("key"), Path::new("/mnt/a b"));
-    KeyFile::generate(true).create(&path).unwrap();
-    KeyFile::set_anchor(&path, Some(("db", None, Some(7)))).unwrap();
-    KeyFile::set_volume(&path, volume).unwrap();
-    assert_eq!(KeyFile::load(&path).unwrap().least_leaving(), 8);
-    KeyFile::set_left(&path, 9).unwrap();
     KeyFile::set_passphrase(&path, None).unwrap();
-    KeyFile::set_anchor(&path, Some(("db", None, Some(9)))).unwrap();
-    assert_eq!(KeyFile::load(&path).unwrap().volume(), Some(volume));
+    let volume = Some(Path::new("/mnt/a b"));
+    assert_eq!(KeyFile::load(&path).unwrap().volume(), volume);
 }

@@ -5,7 +5,7 @@
 use crate::{
     Budget, Connection, Counts, Dialer, Error, Frame, Identity, Reader, Received, SendQueue, Share,
 };
-use lantern_protocol::{Generation, time::Backoff, wire::VERSIONS};
+use lantern_protocol::{Generation, time::Backoff};
 use parking_lot::Mutex;
 use std::{
     convert::Infallible,
@@ -58,8 +58,8 @@ impl Default for LinkLimits {
 /// What happens on a link.
 #[derive(Debug)]
 pub enum LinkEvent {
-    /// A new connection is open, with this version of the wire.
-    Up(u8),
+    /// A new connection is open.
+    Up,
     /// A message arrived.
     Received(Received),
     /// The connection ended, or an attempt at one failed. The link keeps trying.
@@ -79,7 +79,6 @@ enum Pulse {
 struct Health {
     pulse: Pulse,
     doubted_until: Instant,
-    version: u8,
 }
 
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
@@ -104,7 +103,6 @@ impl Link {
         let health = Arc::new(Mutex::new(Health {
             pulse: Pulse::Down,
             doubted_until: Instant::now(),
-            version: VERSIONS.writes,
         }));
         let share = dialer.share();
         let task = keep_up(
@@ -134,11 +132,6 @@ impl Link {
             Pulse::Reading(since) => since.elapsed() < STALLED_AFTER,
             Pulse::Held => true,
         }
-    }
-
-    /// The version of the wire that its latest connection agreed on. Until there is one, it is the oldest.
-    pub fn version(&self) -> u8 {
-        self.health.lock().version
     }
 
     /// Queues `frame`, from any thread, without waiting. While the link is down, it keeps for a second.
@@ -189,7 +182,6 @@ async fn keep_up(
         let error = match dialer.connect().await {
             Ok(Connection {
                 key,
-                version,
                 reader,
                 writer,
             }) => {
@@ -198,9 +190,8 @@ async fn keep_up(
                 *health.lock() = Health {
                     pulse: Pulse::Reading(opened),
                     doubted_until: doubt.map_or(opened, |_| opened + SUSPECT_LIFETIME.end),
-                    version,
                 };
-                on_event(LinkEvent::Up(version));
+                on_event(LinkEvent::Up);
                 let Err(error) = tokio::select! {
                     ended = writer.drain(&queue) => ended,
                     ended = receive(reader, &budget, (Identity::key(key), generation), &health, &mut on_event) => ended,

@@ -115,14 +115,14 @@ async fn a_link_gives_up_on_a_silent_connection_and_dials_again() {
         drop(sender.send(event))
     });
     let _silent = accept(&listener).await.unwrap();
-    assert!(matches!(events.recv().await, Some(LinkEvent::Up(_))));
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
     assert!(matches!(
         events.recv().await,
         Some(LinkEvent::Down(Error::Silent))
     ));
 
     let mut second = accept(&listener).await.unwrap();
-    assert!(matches!(events.recv().await, Some(LinkEvent::Up(_))));
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
     link.send(Frame::new(&7u8));
     assert_eq!(second.reader.next().await.unwrap(), [7]);
 }
@@ -225,7 +225,7 @@ async fn a_link_knows_whether_it_is_up() {
     assert!(!link.is_up());
 
     let connection = accept(&listener).await.unwrap();
-    assert!(matches!(events.recv().await, Some(LinkEvent::Up(_))));
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
     assert!(link.is_up());
 
     drop(connection);
@@ -242,7 +242,7 @@ async fn a_link_is_not_up_while_a_frame_only_drips_in() {
         drop(sender.send(event))
     });
     let mut connection = accept(&listener).await.unwrap();
-    assert!(matches!(events.recv().await, Some(LinkEvent::Up(_))));
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
     let mut write = async |bytes: &[u8]| {
         let frames = [Frame::raw(bytes.to_vec())];
         connection.writer.write(&frames).await.unwrap();
@@ -277,7 +277,7 @@ async fn a_link_is_up_while_its_own_messages_are_held() {
     let frames = [frame.clone(), frame];
     connection.writer.write(&frames).await.unwrap();
 
-    assert!(matches!(events.recv().await, Some(LinkEvent::Up(_))));
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
     let _held = events.recv().await;
     tokio::time::sleep(std::time::Duration::from_millis(2_500)).await;
     assert!(events.is_empty() && link.is_up());
@@ -292,7 +292,7 @@ async fn a_link_is_not_up_at_once_after_its_server_has_given_up_on_it() {
         drop(sender.send(event))
     });
     let connection = accept(&listener).await.unwrap();
-    assert!(matches!(events.recv().await, Some(LinkEvent::Up(_))));
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
     let (nothing, silence) = (SendQueue::new(100), std::time::Duration::from_secs(4));
     let heartbeats = tokio::time::timeout(silence, connection.writer.drain(&nothing));
     assert!(heartbeats.await.is_err());
@@ -300,7 +300,7 @@ async fn a_link_is_not_up_at_once_after_its_server_has_given_up_on_it() {
     assert!(matches!(events.recv().await, Some(LinkEvent::Down(_))));
 
     let mut connection = accept(&listener).await.unwrap();
-    assert!(matches!(events.recv().await, Some(LinkEvent::Up(_))));
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
     assert!(!link.is_up(), "it still counts as up");
 
     // It is used all the same.

@@ -117,7 +117,7 @@ impl Line {
             let before = anchoring.standing();
             let step = anchoring.on_row(restore, &mut self.continuity, row);
             match anchoring.standing() {
-                standing if standing == before || row == Row::Left => {}
+                standing if standing == before => {}
                 Standing::Old => tracing::error!(
                     "the anchor shows that this disk is an old one, or that another process has run with this key"
                 ),
@@ -148,7 +148,6 @@ impl Line {
                     }
                     return Ok(*held);
                 }
-                Step::Left => return Err(Problem::Left.into()),
                 // If it exited, whatever restarts it would have it try again, and win when the other next restarts.
                 Step::Yield => {
                     self.report(Some(Trouble::Twin));

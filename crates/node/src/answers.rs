@@ -39,12 +39,9 @@ impl Priority {
             | Reply::PartLaneResult(..)
             | Reply::LaneResult(..)
             | Reply::ReadResult(..) => Self::Urgent,
-            Reply::Status(_)
-            | Reply::Spell(_)
-            | Reply::Tenures(_)
-            | Reply::Claims(_)
-            | Reply::Survey(_)
-            | Reply::Rejected(_) => Self::Urgent,
+            Reply::Status(_) | Reply::Claims(_) | Reply::Survey(_) | Reply::Rejected(_) => {
+                Self::Urgent
+            }
             _ => Self::Bulk,
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::{hub::Hub, trouble::Trouble};
 use lantern_protocol::wire::Phase;
-use lantern_validator_rules::{Bar, Standing};
+use lantern_validator_rules::Standing;
 use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,32 +70,9 @@ impl fmt::Display for Condition {
             Self::Rules(Standing::In(Phase::Joining)) => "joining",
             Self::Rules(Standing::In(Phase::Recovering)) => "recovering",
             Self::Rules(Standing::In(Phase::Doubting)) => Phase::DOUBT_EXPLAINED,
-            Self::Rules(Standing::Barred(bar, _)) => explain(*bar),
-            Self::Rules(Standing::Fenced) => {
-                "fenced: its fence is ahead of its clock, so it refuses every batch. If the clock is right, stop it, run \
-                 `lantern recover`, and start it"
-            }
             Self::Rules(Standing::SlowClock) => {
                 "slow: its clock is behind its peers', so it refuses their batches as early. Set the clock"
             }
         })
-    }
-}
-
-/// The cause and the cure, for the log too.
-pub(crate) fn explain(bar: Bar) -> &'static str {
-    match bar {
-        Bar::Left => {
-            "peers show that this key has left this anchor, so it will not vote; replace the key file and the `anchor` setting \
-             with the current ones. If these are current, run `lantern anchor leave --lost`, and enrol again while peers are up"
-        }
-        Bar::Enrolled => {
-            "peers show that this key is enrolled in an anchor, so it will not vote without one; name the anchor and run \
-             `lantern anchor enrol`, or end every other process with this key and run `lantern anchor leave`"
-        }
-        Bar::CopyMayRun => {
-            "peers say that another process has run with this key and no anchor, so this one waits; end every other \
-             process with this key, stop this one, and run `lantern anchor enrol --alone`"
-        }
     }
 }

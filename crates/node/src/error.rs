@@ -34,10 +34,6 @@ pub enum Error {
     )]
     BlobLost,
     #[error(
-        "this store accepted a loss on an earlier release, so it is not whole; just start, and it waits for the others"
-    )]
-    AcceptedLoss,
-    #[error(
         "the store is on the volume at {}, which is not mounted; nothing has changed, so mount it. If the store has moved off that \
          volume for good, delete the line `volume` from the key file",
         .0.display()
@@ -56,11 +52,6 @@ pub enum Error {
     BeganEmpty(PathBuf),
     #[error("{1}, at record {0}; check the disk before starting again")]
     Unusable(u64, lantern_store::Error),
-    #[error(
-        "--alone needs version 2 of the rules, and neither the network folder nor the store shows that it is open; nothing has \
-         changed. If it is open, run `lantern roster fetch`"
-    )]
-    NeedsLineups,
     #[error(
         "disk_budget_mib is too small for this network: a burst could pass it, or checkpoints might never fit; set it to {0} or \
          more, on a file system that is a seventh larger"

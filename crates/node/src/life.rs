@@ -1,6 +1,6 @@
-//! What an operator is shown of a validator's life, and of why it waits for one. It applies once version 2 is open.
+//! What an operator is shown of a validator's life, and of why it waits for one.
 
-use lantern_protocol::{Life, Millis, Network, Protocol, ValidatorId, wire::LifeStage};
+use lantern_protocol::{Millis, Network, wire::LifeStage};
 use lantern_validator_rules::{Validator, reports_needed};
 use serde::Serialize;
 
@@ -13,25 +13,13 @@ pub(crate) struct LifeView {
     pub waits_for: Option<String>,
     /// Until this time of day it backs no roster, since an earlier life may have.
     pub closed_until: Option<Millis>,
-    /// On a network that opened version 2 by a roster: the seats whose copies from before that could still vote. A peer counts as
-    /// having left once it has lodged a claim here.
-    pub seats_in_life_0: Vec<ValidatorId>,
 }
 
 impl LifeView {
-    pub fn of(validator: &Validator, network: &Network, now: Millis) -> Option<Self> {
+    pub fn of(validator: &Validator, network: &Network, now: Millis) -> Self {
         let safety = validator.safety();
-        if !safety.has_lineups() {
-            return None;
-        }
         let turn = network.parameters().checkpoint_turn_ms;
         let closed_until = safety.closed_turn().saturating_add(1).saturating_mul(turn);
-        let is_in_life_0 = |&seat: &ValidatorId| match seat == validator.id() {
-            true => safety.is_leaving_life_0(),
-            false => safety.floor(seat) == Life::ZERO,
-        };
-        let seats = network.validators().filter(is_in_life_0);
-        let has_switched = network.genesis().protocol() < Protocol::LINEUPS;
         let wait = Wait {
             stage: safety.life_stage(),
             has_claimed: safety.life().is_some(),
@@ -39,12 +27,11 @@ impl LifeView {
             needed: reports_needed(network),
             with_word: network.quorum() - 1,
         };
-        Some(Self {
+        Self {
             life: safety.life().map(|life| life.to_string()),
             waits_for: wait.explain(),
             closed_until: Some(closed_until).filter(|&end| end > now),
-            seats_in_life_0: seats.filter(|_| has_switched).collect(),
-        })
+        }
     }
 }
 

@@ -77,24 +77,9 @@ impl<'a> Salvage<'a> {
         Ok((snapshot, log))
     }
 
-    /// The rosters in the log. This sets nothing aside, so a damaged store gives none.
-    pub fn rosters(&self) -> Vec<ProvedRoster> {
-        self.skim(|log, from| rosters_from(log, from).map(|it| *it).collect())
-    }
-
-    /// What `look` makes of the log from the checkpoint on, if that can be opened as it is.
-    pub fn skim<T: Default>(&self, look: impl FnOnce(&LogReader, u64) -> T) -> T {
-        let found = self.snapshot().and_then(|snapshot| {
-            let covered = snapshot.map_or(0, |snapshot| snapshot.covered);
-            Ok(look(self.log_from(covered)?.reader(), covered))
-        });
-        found.unwrap_or_default()
-    }
-
     /// Makes the log end as late in `ends` as it can, and declares it old.
     pub fn cut(&mut self, damage: &StoreError, ends: RangeInclusive<u64>) -> Result<(), Error> {
-        let mut records = vec![encode(&Record::Suspect)];
-        records.extend(self.store.is_raised().then(|| encode(&Record::Cut)));
+        let mut records = vec![encode(&Record::Suspect), encode(&Record::Cut)];
         records.extend(self.config.archive.then(|| encode(&UNKNOWN_RECEIPTS)));
         self.repair(damage, |store| {
             let (end, set_aside) = store.cut_log(ends, &records)?;

@@ -21,7 +21,7 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     pin::pin,
-    sync::{Arc, atomic::Ordering::Acquire},
+    sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::{
@@ -47,14 +47,6 @@ pub(crate) async fn serve(
     place: &Place,
 ) -> Result<Infallible, Error> {
     let (connected, lookups) = Connected::new(&hub.budgets, caller, identity);
-    let check_version = || {
-        let is_outdated = connection.version < hub.oldest_validator.load(Acquire);
-        match connected.lane.class {
-            Class::Peer if is_outdated => Err(Error::Version),
-            _ => Ok(()),
-        }
-    };
-    check_version()?;
     let _registered = hub.callers.register(connected.clone());
     let (stalls, is_stalled) = watch::channel(false);
     let inbound = Inbound::new(connected.lane, Origin::Caller(connected.clone()));
@@ -65,7 +57,7 @@ pub(crate) async fn serve(
     tokio::select! {
         ended = receive(hub, connection.reader, &connected, &inbound, place, is_stalled) => ended,
         never = watch_put_off(hub, &inbound), if connected.lane.class == Class::Gateway => Ok(never),
-        ended = send(connection.writer, &connected, &stalls, check_version) => ended,
+        ended = send(connection.writer, &connected, &stalls) => ended,
         () = start_lookups(&connected, lookups) => Err(Error::Closed),
         _ = is_shut.wait_for(|is_shut| *is_shut) => Err(Error::Closed),
         _ = committee.wait_for(|_| seat() != caller.source.validator()) => Err(Error::Closed),
@@ -147,7 +139,6 @@ async fn send(
     mut writer: Writer,
     connected: &Connected,
     stalls: &watch::Sender<bool>,
-    check_version: impl Fn() -> Result<(), Error>,
 ) -> Result<Infallible, Error> {
     let Payer {
         identity,
@@ -157,8 +148,6 @@ async fn send(
     loop {
         let answers = &connected.answers;
         let write = writer.wait_for(answers.next()).await.unwrap_or_default();
-        // A roster may have cut this peer off meanwhile.
-        check_version()?;
         let written = in_time(writer.write_passed_by(&write.frames, || answers.next_urgent()));
         if connected.lane.class != Class::Stranger {
             written.await?;
@@ -202,7 +191,7 @@ pub(crate) fn dial(hub: Arc<Hub>, peer: ValidatorId, dialer: Dialer) -> Link {
             let new = || Inbound::new(lane, Origin::Callee(peer, generation));
             (inbounds.entry(generation).or_insert_with(new)).receive(&hub, bytes, share)
         }
-        LinkEvent::Up(_) => {
+        LinkEvent::Up => {
             (up, warned) = (true, false);
             hub.metrics.links.inc();
             tracing::debug!(peer, "a link is up");

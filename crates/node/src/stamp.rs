@@ -8,7 +8,7 @@
 //! Its low bits are zero. An older build adds one with each write, which leaves no stamp.
 
 use crate::system::now;
-use lantern_protocol::{Millis, time::WallTime};
+use lantern_protocol::Millis;
 
 const HASH_BITS: u32 = 20;
 const ZERO_BITS: u32 = 10;
@@ -40,10 +40,10 @@ pub(crate) fn complete(statements: &str, sees_files: bool) -> String {
     }
 }
 
-fn hash(transaction: &str, files: &str) -> String {
+fn hash(transaction: &str) -> String {
     format!(
         "(hashtext(concat_ws(' ', {transaction}, (SELECT system_identifier FROM pg_control_system()),
-             CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END, {files})) & {})",
+             CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END, {FILES})) & {})",
         (1 << HASH_BITS) - 1
     )
 }
@@ -52,29 +52,19 @@ fn hash(transaction: &str, files: &str) -> String {
 pub(crate) fn next(last: &str) -> String {
     let now = (now().0 / TIME_UNIT).cast_signed();
     let now = now.clamp(LEAST >> TIME_SHIFT, i64::MAX >> (TIME_SHIFT + 1));
-    let hash = hash("pg_current_xact_id()::xid", FILES);
+    let hash = hash("pg_current_xact_id()::xid");
     format!(
         "((greatest({last} >> {TIME_SHIFT}, {now}::bigint) << {TIME_SHIFT}) | ({hash} << {ZERO_BITS}))"
     )
 }
 
-/// Whether the row was put here by anything but the write that stamped it. Before version 2, 0.2.0 may have written it last, and
-/// left the files out. One with no stamp then gives `if_unstamped`.
-pub(crate) fn is_foreign(if_unstamped: bool, has_lineups: bool) -> String {
-    let mut fitting = hash("lantern_anchors.xmin", FILES);
-    if !has_lineups {
-        fitting += &format!(", {}", hash("lantern_anchors.xmin", "NULL"));
-    }
+/// Whether the row was put here by anything but the write that stamped it, or has no stamp.
+pub(crate) fn is_foreign() -> String {
     format!(
         "(CASE WHEN lantern_anchors.swaps >= {LEAST} AND lantern_anchors.swaps % {} = 0
-             THEN (lantern_anchors.swaps >> {ZERO_BITS}) % {} NOT IN ({fitting}) ELSE {} END)",
+             THEN (lantern_anchors.swaps >> {ZERO_BITS}) % {} <> {} ELSE true END)",
         1 << ZERO_BITS,
         1 << HASH_BITS,
-        if_unstamped || has_lineups
+        hash("lantern_anchors.xmin"),
     )
-}
-
-/// A time after every write that led to `stamp`, by a second at most.
-pub(crate) fn end(stamp: u64) -> WallTime {
-    WallTime(((stamp >> TIME_SHIFT) + 1) * TIME_UNIT)
 }

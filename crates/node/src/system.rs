@@ -1,7 +1,6 @@
 //! The machine's clocks, and how this process starts a thread and ends.
 
-use lantern_protocol::{Millis, time::WallTime};
-use rustix::time::{ClockId, clock_gettime};
+use lantern_protocol::time::WallTime;
 use std::{
     fmt::Display,
     panic::{AssertUnwindSafe, catch_unwind},
@@ -11,12 +10,6 @@ use std::{
 /// The time of day.
 pub(crate) fn now() -> WallTime {
     WallTime(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
-}
-
-/// The steady clock that all processes share, which counts from the boot.
-pub(crate) fn uptime() -> Millis {
-    let uptime = clock_gettime(ClockId::Monotonic);
-    (uptime.tv_sec * 1_000 + uptime.tv_nsec / 1_000_000) as Millis
 }
 
 /// Ends the process at once. That is safe at any moment, since no message leaves until what it says

@@ -7,8 +7,6 @@
 //!
 //! A witness that the validator has run without would vouch for the disk as it was before. So none that could be believed
 //! later is left behind: it is blanked, or else the validator does not start.
-//!
-//! It also holds how far ahead the clock has been in this boot, which spares most recoveries their wait.
 
 use crate::{Config, Error, system::halt};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -46,8 +44,8 @@ const WRITE_SLACK: Millis = 2_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Contents {
     testimony: Testimony,
-    /// The latest time of day that the clock's readings have implied for the boot.
-    booted: Millis,
+    /// Anything but zero if a validator has run with this file since the boot.
+    has_run: u64,
     /// When this was written. A copy that is put back into the very same file gives that a later time.
     written_at: Millis,
 }
@@ -134,7 +132,7 @@ impl WitnessFile {
     /// If both say something, the key has run without one of them, so neither is believed.
     fn take_over(&mut self, mut earlier: Self) {
         let theirs = earlier.testimony();
-        self.contents.booted = self.booted().max(earlier.booted());
+        self.contents.has_run |= earlier.contents.has_run;
         match (self.testimony(), theirs) {
             (_, Testimony::Nothing) => {}
             (Testimony::Nothing, _) => {
@@ -210,13 +208,13 @@ impl WitnessFile {
         self.contents.testimony
     }
 
-    /// The latest time of day that the clock's readings have implied for the boot.
-    pub fn booted(&self) -> Millis {
-        self.contents.booted
+    /// Whether the key has run on this machine since the boot.
+    pub fn has_run(&self) -> bool {
+        self.contents.has_run != 0
     }
 
-    pub fn raise_booted(&mut self, booted: Millis) {
-        self.contents.booted = self.contents.booted.max(booted);
+    pub fn note_run(&mut self) {
+        self.contents.has_run = 1;
         self.keep(self.testimony());
     }
 
@@ -319,7 +317,7 @@ fn a_testimony_is_believed_only_by_the_owner_and_the_boot_that_wrote_it() {
     let (ours, another) = (Digest([1; 32]), Digest([2; 32]));
     let contents = Contents {
         testimony: Testimony::Word(7),
-        booted: 1,
+        has_run: 1,
         written_at: 2,
     };
     let bytes = seal(ours, contents).try_into().unwrap();
@@ -353,7 +351,7 @@ fn a_witness_that_is_no_longer_believed_still_shows_that_the_key_has_run() {
     let folder = tempfile::TempDir::new().unwrap();
     let path = folder.path().join("witness");
     let open = || WitnessFile::at(path.clone(), Digest([1; 32])).unwrap();
-    open().raise_booted(7);
+    open().note_run();
     open().keep(Testimony::Word(1));
     assert_eq!(open().testimony(), Testimony::Word(1));
 
@@ -361,6 +359,6 @@ fn a_witness_that_is_no_longer_believed_still_shows_that_the_key_has_run() {
     for _ in 0..2 {
         let witness = open();
         assert_eq!(witness.testimony(), Testimony::Nothing);
-        assert_eq!(witness.booted(), 7);
+        assert!(witness.has_run());
     }
 }

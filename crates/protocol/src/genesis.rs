@@ -15,7 +15,7 @@ pub struct Parameters {
     /// Δ: how far ahead of a validator's clock a batch may be issued.
     #[schema(value_type = u64)]
     pub skew_ms: Millis,
-    /// W: how long a batch may take to arrive. No fence is raised over anything younger.
+    /// W: how long a batch may take to arrive.
     #[schema(value_type = u64)]
     pub delay_ms: Millis,
     /// The time between chances to propose a cut. Computing a state under load should take less.
@@ -46,9 +46,8 @@ impl Default for Parameters {
 }
 
 impl Parameters {
-    /// How old a time must be before a peer can have a validator fence at it. A live batch can seem that old, if its
-    /// gateway's clock is Δ behind and it takes W to arrive.
-    pub fn fence_age(&self) -> Millis {
+    /// How old a live batch can seem, if its gateway's clock is Δ behind and it takes W to arrive.
+    pub fn arrival_age(&self) -> Millis {
         self.skew_ms + self.delay_ms
     }
 

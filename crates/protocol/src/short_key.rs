@@ -59,7 +59,7 @@ impl Signed<ShortKey> {
 /// A request holds a whole lineup, and a share signs its hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Occasion<L = Lineup> {
-    /// Under the zero lineup: the asker's time, which a recovery's fence closes as it does a batch.
+    /// Under the zero lineup: the asker's time.
     Dated(Millis),
     /// Any other lineup.
     Lineup(L),

@@ -6,9 +6,7 @@ use lantern_protocol::{
     Account, Address, Entry, Header, Invalid, Lane, Network, SecretKey, Slot, State, Transfer,
     Verify as _,
 };
-use lantern_safety::{
-    Hasher, Hints, Permit, Record, Replay, Row, Rows, SHARDS, Safety, Setup, WallTime,
-};
+use lantern_safety::{Hasher, Hints, Permit, Record, Replay, Row, Rows, SHARDS, Safety, Setup};
 use rayon::prelude::*;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -109,7 +107,7 @@ impl<'a> Ledger<'a> {
 
     /// Adds up each owner's rows. `signed` are rows of other checkpoints, which show what is missing.
     pub fn end(self, signed: impl Iterator<Item = Account>) -> Ended {
-        let safety = self.replay.finish(WallTime::default());
+        let safety = self.replay.finish();
         let ledger = safety.ledger();
         let parked = parked(&safety);
 

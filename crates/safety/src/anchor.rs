@@ -16,14 +16,14 @@
 //! The row moves only along one log, or into a recovery. It covers the lock of every vote that has left. So a log that
 //! contains its head holds every such lock, and any other cannot move it without recovering.
 //!
-//! A recovery does not take on a lock that only the displaced process had. It closes the old batches instead, and that
-//! process must not vote on new ones. By 1, each of its votes was signed before the claim. So the caller takes the fence after it.
+//! A recovery does not take on a lock that only the displaced process had. It takes a new life instead, which voids that
+//! process's votes.
 //!
 //! A swap that gets no answer is sent again, unchanged. It also succeeds if the row has the new head already. Only a process
 //! with the very same log can have put that there, and so with the same locks. But that process may have had them sooner.
 //! So a read waits for a round *before* it looks at the locks.
 //!
-//! If the row goes back unnoticed to a head that an old disk or a displaced process has, nothing here notices. `takeover.rs` has peers do so.
+//! If the row goes back unnoticed to a head that an old disk or a displaced process has, nothing here notices. `lives/admission.rs` has peers do so.
 
 pub use crate::head::{Confirmed, Head, Mark, Round, Standing};
 
@@ -40,8 +40,6 @@ pub enum Row {
     Held(Head, u64),
     /// A head that a restore or a failover has brought here. Later swaps may be lost, so it vouches for no more than an empty row.
     Restored(Head),
-    /// The key has left this anchor, which no longer knows of its votes. No swap succeeds.
-    Left,
 }
 
 impl Row {
@@ -49,7 +47,7 @@ impl Row {
     pub fn head(&self) -> Option<Head> {
         match self {
             Self::Held(head, _) => Some(*head),
-            Self::Empty | Self::Restored(_) | Self::Left => None,
+            Self::Empty | Self::Restored(_) => None,
         }
     }
 }
@@ -126,7 +124,7 @@ impl Replay {
             (self.heads.first())
                 .is_some_and(|first| head.claim() == first.claim() && head.index < first.index)
         };
-        // The row never confirmed that it joined, so another process may have voted since its fence (`takeover.rs`).
+        // The row never confirmed that it joined, so another process may have been admitted since.
         let is_before_joining = |head: &Head| {
             (self.last_unjoined)
                 .is_some_and(|last| head.index <= last.index && Some(last) != self.head())

@@ -12,7 +12,7 @@ pub struct LogIndex(pub u64);
 /// One point in one log. Logs with the same head are the same up to there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Head {
-    /// Names the latest claim in the log, or its enrolment.
+    /// Names the latest claim in the log, or its founding.
     claim: u64,
     pub(crate) index: LogIndex,
     hash: Digest,
@@ -52,13 +52,8 @@ pub struct Mark {
 
 impl Mark {
     /// The first mark of a log that is known to be whole, from random bytes. Only an operator's command writes it.
-    pub fn enrolling(entropy: [u8; 32]) -> Self {
+    pub fn founding(entropy: [u8; 32]) -> Self {
         Self::claiming(Digest(entropy), Standing::Whole)
-    }
-
-    /// The first mark of a log that nothing shows to be whole. It only says that the store must not run without an anchor.
-    pub fn enrolling_in_doubt(entropy: [u8; 32]) -> Self {
-        Self::claiming(Digest(entropy), Standing::Doubted)
     }
 
     pub(crate) fn claiming(hash: Digest, standing: Standing) -> Self {

@@ -1,4 +1,4 @@
-//! Lives and lineups: a quorum counts only within one lineup (invariant 12, P10). These rules apply once version 2 is open.
+//! Lives and lineups: a quorum counts only within one lineup (invariant 7, P10).
 //!
 //! A validator that has forgotten its votes, or runs twice, could vote twice in a slot. So a process that cannot prove its
 //! store whole takes a new *life*, and its peers then refuse the old one. No clock has any part in that.
@@ -9,7 +9,6 @@
 //! 3. It *lodges* that claim with its peers, who raise their floors. Each then *reports* its locks and its floors (`report.rs`).
 //! 4. It takes those on, and is *admitted* once it has enough reports (`admission.rs`).
 //! 5. A seat's new key is one more life (`keys.rs`).
-//! 6. A network that began under the older rules opens these (`switch.rs`), and each seat then leaves life 0 (`leaving.rs`).
 //!
 //! # Why that is safe
 //!
@@ -30,7 +29,7 @@
 //! # What the caller must do
 //!
 //! - [Judge the life](Safety::judge_life) at each start, and [resume](Safety::resume_life) only what this process kept.
-//! - [Tell it](Safety::await_denials) of each long pause, before the next input.
+//! - [Tell it](Safety::await_denials) of each long pause, and of each break in the hold on the anchor, before the next input.
 //! - Send a claim only once the log is durable. Give each answer only with the question that it answers.
 //! - Drop every attempt and every read under way, if a claim or a position that it is shown stops it from voting.
 //! - [Check](Safety::check_lineup) a read's lineup as the read arrives.
@@ -39,19 +38,16 @@ mod admission;
 mod floors;
 mod keeper;
 mod keys;
-mod leaving;
 mod own;
 mod report;
-mod switch;
 #[cfg(test)]
 mod tests;
 
-pub use admission::{Lodging, NotAdopted, ReportQuestion};
-pub use leaving::is_name;
-pub use own::{KeptLife, Sign};
+pub use admission::{Lodging, NotAdopted, ReportQuestion, reports_needed};
+pub use own::{KeptLife, Sign, is_name};
 
-use crate::{Record, Safety, WallTime};
-use lantern_protocol::{Digest, Protocol};
+use crate::{Record, Safety};
+use lantern_protocol::Digest;
 
 #[derive(Debug, Default)]
 pub(crate) struct Lives {
@@ -70,25 +66,9 @@ impl Lives {
 }
 
 impl Safety {
-    /// Whether these rules apply, and not those of fences and tenures.
-    pub fn has_lineups(&self) -> bool {
-        (Protocol::LINEUPS..=Protocol::NEWEST).contains(&self.protocol())
-    }
-
-    /// The fence that life 0 has kept. Any vote from before it may have been forgotten, and no floor stands for that.
-    pub fn fence_in_force(&self) -> WallTime {
-        let state = &self.lives.own.state;
-        match state.admitted.is_none() || state.is_leaving {
-            true => self.fence(),
-            false => WallTime::ZERO,
-        }
-    }
-
     /// Logs the floors and the life again, before their records are pruned.
     pub(crate) fn relog_lives(&mut self) {
-        if self.has_lineups() {
-            self.wal.append(Record::Floors(self.floors().0));
-            self.log_life();
-        }
+        self.wal.append(Record::Floors(self.floors().0));
+        self.log_life();
     }
 }

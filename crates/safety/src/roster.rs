@@ -20,9 +20,9 @@
 //!
 //! # Across a lost disk
 //!
-//! A ballot is fenced as a vote is. So a recovered validator signs in no turn that it may have signed in, and its ballots still
-//! rise. If a forgotten commitment ever counts, then by the count in `recovery.rs` another honest validator committed in that
-//! turn, and reported. It committed before it fenced, so its report carried that bond or a later proof. The report counts
+//! A ballot names a lineup, as a vote does. A new life signs in no turn that reports show to be [closed](Safety::closed_turn), so its
+//! ballots still rise. If a forgotten commitment ever counts, then by the count in `lives.rs` another honest validator committed in that
+//! turn, and reported. It committed before its floor rose, so its report carried that bond or a later proof. The report counts
 //! only once we hold as much.
 //!
 //! # Why it cannot get stuck
@@ -35,8 +35,7 @@ mod signed;
 use crate::{Pending, Record, Safety, WallTime};
 use lantern_protocol::{
     Ballot, BallotSignature, Lineup, LineupId, Protocol, ProvedRoster, Rank, Roster, Rosters,
-    Signed, Step, ValidatorId,
-    wire::{Reply, Report, RequestError},
+    Signed, Step, ValidatorId, wire::RequestError,
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -64,14 +63,11 @@ impl Safety {
 
     /// Takes in a verified proof, and logs it if it moves the chain on. Returns whether it did.
     pub fn learn_roster(&mut self, proved: ProvedRoster) -> bool {
-        let (had_lineups, committee) = (self.has_lineups(), self.committee().number());
+        let committee = self.committee().number();
         let is_news = self.rosters.learn(proved.clone());
         if is_news {
             self.wal.append(Record::Roster(Box::new(proved)));
             self.network.follow(&self.rosters);
-        }
-        if self.has_lineups() && !had_lineups {
-            self.on_lineups_opened();
         }
         if self.committee().number() != committee {
             self.on_committee_formed();
@@ -80,7 +76,7 @@ impl Safety {
     }
 
     /// Signs the next ballot that is due, if any. `approved` is the verified draft that its operator approves.
-    /// Under lineups, only a vote to open is signed here, and any other is [cast](Self::cast_ballots).
+    /// Only a vote to open is signed here, and any other is [cast](Self::cast_ballots).
     pub fn sign_ballot(
         &mut self,
         now: WallTime,
@@ -113,7 +109,7 @@ impl Safety {
 
         // The record names the draft. So copies of this process that back rivals have different logs, and the anchor stops one.
         self.log_ballot(ballot);
-        if self.has_lineups() && ballot.step != Step::Open {
+        if ballot.step != Step::Open {
             self.ballots.cast.insert(ballot.step, ballot);
             return None;
         }
@@ -127,9 +123,6 @@ impl Safety {
     fn may_sign(&self, now: WallTime, ballot: Ballot) -> bool {
         let turn = ballot.turn;
         let rises = self.ballots.signed.allow(ballot, self.turn_at(now));
-        if ballot.step == Step::Open && self.is_switching() {
-            return rises;
-        }
         let is_open = ballot.step == Step::Open || turn > self.closed_turn();
         rises && is_open && self.check_time(now, self.start_of(turn)).is_ok()
     }
@@ -139,7 +132,7 @@ impl Safety {
         (self.ballots.signed.records().last()).map_or(0, |ballot| ballot.turn)
     }
 
-    /// The backing and the commitment that it has logged last, since it began to vote. Under lineups, each validator makes its
+    /// The backing and the commitment that it has logged last, since it began to vote. Each validator makes its
     /// own tally of those, since liars could see to it that no two name the same lineup.
     pub fn cast_ballots(&self) -> impl Iterator<Item = Ballot> {
         self.ballots.cast.values().copied()
@@ -254,18 +247,6 @@ impl Safety {
                 lineup: ballot.lineup,
             });
         }
-    }
-
-    /// The reply that carries a page of our report. If that `is_fenced`, our latest proof goes with it.
-    ///
-    /// A build that knows nothing of rosters cannot read such a reply. So no peer can recover on one, upgrade, and have
-    /// forgotten its bond.
-    pub fn reply_with(&self, report: Pending<Report>, is_fenced: bool) -> Pending<Reply> {
-        let latest = self.rosters.latest().filter(|_| is_fenced).cloned();
-        report.map_with(latest, |report, latest| match latest {
-            Some(latest) => Reply::RosterReport(Box::new(report), Box::new(latest)),
-            None => Reply::Report(Box::new(report)),
-        })
     }
 
     /// Logs the chain and the ballots that bind it again, before their records are pruned.

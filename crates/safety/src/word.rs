@@ -1,4 +1,4 @@
-//! An operator's word. Both versions of the rules take it in place of what no peer can show.
+//! An operator's word. The rules take it in place of what no peer can show.
 
 /// What its operator has said of a store that it doubts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

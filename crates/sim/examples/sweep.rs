@@ -7,7 +7,6 @@
 //! `LISTED` has validators list the gateways.
 //! `ROSTERS` gives operators who quarrel over rosters.
 //! `KEYS` has their drafts change keys.
-//! `FENCES` founds the network in version 1, and `UPGRADE` does too, but opens version 2 in mid-run.
 
 use lantern_sim::{Options, sweep};
 use std::process::ExitCode;
@@ -35,8 +34,6 @@ fn main() -> ExitCode {
         lanes: std::env::var_os("LANES").is_some(),
         listed: std::env::var_os("LISTED").is_some(),
         rosters: std::env::var_os("ROSTERS").is_some(),
-        fences: std::env::var_os("FENCES").is_some(),
-        upgrade: std::env::var_os("UPGRADE").is_some(),
         keys: std::env::var_os("KEYS").is_some(),
         ..Options::default()
     };

@@ -81,10 +81,7 @@ impl Machine for WithoutFloods {
         std::iter::from_fn(|| self.0.poll()).find(|effect| match effect {
             rules::Effect::Request(_, ask) => !matches!(
                 ask.request,
-                Request::Vote(_)
-                    | Request::Finish(_)
-                    | Request::Payments { .. }
-                    | Request::Report { fence: true, .. }
+                Request::Vote(_) | Request::Finish(_) | Request::Payments { .. }
             ),
             rules::Effect::Reply(_, answer) => {
                 !matches!(answer.reply, Reply::AccountInfo(_) | Reply::Relayed(_))

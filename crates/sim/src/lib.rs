@@ -17,7 +17,7 @@ mod world;
 pub use cluster::{Cluster, Conditions, Party, ScriptedGateway};
 pub use dice::Dice;
 pub use disk::MemoryDisk;
-pub use founding::{Founding, under_fences};
+pub use founding::Founding;
 pub use strained::Strained;
 pub use sweep::{Failure, Sweep, sweep};
 pub use world::{Options, Outcome, simulate};

@@ -112,11 +112,10 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
         let is_expected = |event: &&Event| match event {
             Event::ReportRefused => options.hoarders,
             Event::DoubtLasts => options.reboots,
-            // No operator here has an old key file. `tests/traps/tenures.rs` plays those that have.
-            Event::Barred | Event::CopyMayRun | Event::GaveWay => false,
+            // No operator here leaves a twin running without an anchor. `tests/traps/rivals.rs` does.
+            Event::GaveWay => false,
             // Nor does one bring back a store from before an accepted loss. `tests/traps/forks.rs` does.
             Event::Forked => false,
-            Event::Fenced => options.fences || options.upgrade,
             Event::Blocked => options.lanes,
             Event::ImpossibleOpening => false,
             _ => true,

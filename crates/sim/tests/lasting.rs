@@ -3,11 +3,11 @@
 //! This is a program of its own because it counts every allocation.
 
 use lantern_protocol::{
-    Address, Digest, Entry, Parameters, Position, Signed, SignedTransfer, ValidatorId, decode,
-    encode,
+    Address, Digest, Entry, Life, Parameters, Position, Signed, SignedTransfer, ValidatorId,
+    decode, encode,
     wire::{
-        RelayPayload, RelayedMessage, Reply, ReplyFrame, Report, ReportedLock, Request,
-        RequestFrame,
+        Claims, LifeReport, LifeStage, RelayPayload, RelayedMessage, Reply, ReplyFrame, Report,
+        ReportedLock, Request, RequestFrame, Survey,
     },
 };
 use lantern_sim::{Cluster, Founding};
@@ -38,9 +38,11 @@ impl Attack {
             checkpoint_bytes: 6_000,
             ..Default::default()
         };
-        let mut cluster = Cluster::new(lantern_sim::under_fences(|| {
-            Founding::new(validators, &[BALANCE; ATTACKERS + 1], parameters)
-        }));
+        let mut cluster = Cluster::new(Founding::new(
+            validators,
+            &[BALANCE; ATTACKERS + 1],
+            parameters,
+        ));
         cluster.corrupt(LIAR, None);
         assert!(cluster.run_until(60_000, |cluster| cluster.is_voting(LIAR)));
 
@@ -120,46 +122,38 @@ impl Attack {
         self.cluster.run(6_000);
 
         // In a larger committee the victim can recover without the liar.
-        for page in 0..8 {
+        for number in 0..8 {
             let Some(id) = self.await_request_for_report() else {
+                assert!(self.cluster.is_voting(VICTIM), "the liar was not asked");
                 break;
             };
 
             let pairs = self
-                .runs(1_000 + page)
+                .runs(1_000 + number)
                 .into_iter()
-                .zip(self.runs(2_000 + page));
+                .zip(self.runs(2_000 + number));
             let held = pairs
                 .map(|(signed, conflicting)| ReportedLock {
                     conflicting: Some(conflicting),
                     ..signed.into()
                 })
                 .collect();
-            let report = Report {
+            let page = Report {
                 position: Position::default(),
                 held,
                 more: true,
                 yours: None,
             };
 
-            let payload = encode(&RelayPayload::Reply(ReplyFrame {
-                id,
-                reply: Reply::Report(report.into()),
-            }));
-            let founding = &self.cluster.founding;
-            let key = &founding.keys[usize::from(LIAR)];
-            let relayed = Signed::new(
-                &founding.network,
-                LIAR,
-                key,
-                RelayedMessage {
-                    generation: 0,
-                    to: VICTIM,
-                    payload,
-                },
-            );
-            self.cluster
-                .tell(self.cluster.client(), [VICTIM], Request::Relayed(relayed));
+            let report = LifeReport {
+                life: Life::ZERO,
+                stage: LifeStage::Voting,
+                floors: Claims::default(),
+                turn: 0,
+                roster: None,
+                page,
+            };
+            self.answer_as_the_liar(id, Reply::LifeReport(report.into()));
             self.cluster.run(50);
         }
 
@@ -170,24 +164,43 @@ impl Attack {
         );
     }
 
+    fn answer_as_the_liar(&mut self, id: u64, reply: Reply) {
+        let message = RelayedMessage {
+            generation: 0,
+            to: VICTIM,
+            payload: encode(&RelayPayload::Reply(ReplyFrame { id, reply })),
+        };
+        let founding = &self.cluster.founding;
+        let key = &founding.keys[usize::from(LIAR)];
+        let relayed = Request::Relayed(Signed::new(&founding.network, LIAR, key, message));
+        self.cluster.tell(self.cluster.client(), [VICTIM], relayed);
+    }
+
+    /// Meanwhile the liar says that it votes, and holds the victim's claim.
     fn await_request_for_report(&mut self) -> Option<u64> {
-        let offer = self.cluster.tell(
-            self.cluster.client(),
-            [VICTIM],
-            self.cluster.offer_to_relay(),
-        );
-        let end = self.cluster.now() + 4_000;
-        while let (_, Reply::Relayed(relayed)) = self.cluster.await_reply(offer, end)? {
-            let payload = decode(&relayed.statement.payload);
-            if let (
-                LIAR,
-                Ok(RelayPayload::Joining(RequestFrame {
-                    id,
-                    request: Request::Report { .. },
-                })),
-            ) = (relayed.statement.to, payload)
-            {
-                return Some(id);
+        for _ in 0..10 {
+            let offer = self.cluster.offer_to_relay();
+            let offer = self.cluster.tell(self.cluster.client(), [VICTIM], offer);
+            let end = self.cluster.now() + 2_000;
+            while let Some((_, Reply::Relayed(relayed))) = self.cluster.await_reply(offer, end) {
+                let (LIAR, Ok(RelayPayload::Request(RequestFrame { id, request }))) =
+                    (relayed.statement.to, decode(&relayed.statement.payload))
+                else {
+                    continue;
+                };
+                let survey = Survey {
+                    stage: LifeStage::Voting,
+                    claim: None,
+                    position: Position::default(),
+                    is_lodged: true,
+                    your_claim: None,
+                    your_end: None,
+                };
+                match request {
+                    Request::LifeReport(..) => return Some(id),
+                    Request::Lodge(_) => self.answer_as_the_liar(id, Reply::Survey(survey.into())),
+                    _ => {}
+                }
             }
         }
         None

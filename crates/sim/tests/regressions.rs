@@ -13,19 +13,15 @@ fn cluster() -> Cluster {
 
 #[test]
 fn a_false_report_does_not_shut_out_its_sender_for_ever() {
-    let mut cluster = lantern_sim::under_fences(cluster);
-    cluster.crash(2);
+    let mut cluster = cluster();
     cluster.corrupt(3, Some(Kind::LiesInRecovery));
-    // Only some of the liar's reports give a position that can never be reached.
-    let is_misled = |cluster: &mut Cluster| {
-        cluster.run(1_000);
-        cluster.crash(0);
+    // Each recovery needs the liar's report. One in six gives a position that can never be reached.
+    for _ in 0..30 {
+        cluster.wipe(0);
         cluster.start(0);
-        !cluster.run_until(1_500, |cluster| cluster.is_voting(0))
-    };
-    assert!((0..300).any(|_| is_misled(&mut cluster)));
-    cluster.corrupt(3, None);
-    assert!(cluster.run_until(10_000, |cluster| cluster.is_voting(0)));
+        assert!(cluster.run_until(15_000, |cluster| cluster.is_voting(0)));
+        cluster.run(1_000);
+    }
 }
 
 #[test]

@@ -145,7 +145,7 @@ impl Machine for SlowToRead {
     fn handle(&mut self, now: Time, input: Input) {
         let is_waiting = self.reads_at.is_none_or(|at| now.steady < at);
         if let Input::Reply(peer, answer, _) = &input
-            && matches!(answer.reply, Reply::Report(_) | Reply::LifeReport(_))
+            && matches!(answer.reply, Reply::LifeReport(_))
             && is_waiting
         {
             let key = (*peer, answer.id);

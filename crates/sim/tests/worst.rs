@@ -91,16 +91,16 @@ fn it_keeps_every_floor_rising() {
 }
 
 #[test]
-fn it_keeps_every_peer_fenced() {
-    let mut cluster = lantern_sim::under_fences(cluster);
-    let stale = batch(&cluster, 1);
-    cluster.run(cluster.founding.network.parameters().skew_ms);
-    let before = HONEST.map(|id| cluster.count(id, Event::Fenced));
-    cluster.run(3_500);
-
-    for (id, before) in HONEST.into_iter().zip(before) {
-        assert!(cluster.count(id, Event::Fenced) >= before + 20);
-        assert!(cluster.vote(id, &stale).is_err());
+fn it_keeps_every_peers_floor_rising() {
+    let mut cluster = cluster();
+    for _ in 0..3 {
+        let stale = batch(&cluster, 1);
+        let before = HONEST.map(|id| cluster.validator(id).safety().floor(LIAR));
+        cluster.run(20_000);
+        for (id, before) in HONEST.into_iter().zip(before) {
+            assert!(cluster.validator(id).safety().floor(LIAR) > before);
+            assert!(cluster.vote(id, &stale).is_err());
+        }
     }
 }
 

@@ -2,8 +2,8 @@
 //! rules, and why they are safe. This orders the steps, and adds four things:
 //!
 //! - The witness is heard too, and the harsher verdict wins. So an anchor that went back with the disk hides nothing.
-//! - The quarantine runs from the claim, since the displaced process can have voted until then.
-//! - No fence outlives a break in the hold on the row, and the quarantine begins again at each.
+//! - A start that needs a new life first holds the row for a *quarantine*. So any other holder then has a long silence behind it, and counts that as a break.
+//! - No claim outlives a break in the hold on the row, and the quarantine begins again at each.
 //! - A row is claimed only once it has stood still. A process that sees a live holder never claims it, or two would take turns
 //!   at recovering for ever.
 
@@ -32,8 +32,6 @@ pub enum Step {
     Hold(Box<Held>),
     /// Another process runs with this key. This one must not.
     Yield,
-    /// The key has left this anchor, and so must not run on its word.
-    Left,
 }
 
 /// What a start ends in.
@@ -124,7 +122,7 @@ impl Anchoring {
             && let Some(holder) = restore.replay.hold(row)
         {
             if !continuity.is_unbroken() {
-                self.forget_fences(restore);
+                self.forget_claim(restore);
             }
             let step = self.on_held(restore, row, holder);
             if matches!(step, Step::Hold(_)) {
@@ -142,9 +140,7 @@ impl Anchoring {
             self.standing = self.standing.max(Standing::Doubted);
         }
 
-        if row == Row::Left {
-            Step::Left
-        } else if self.standing == Standing::Whole {
+        if self.standing == Standing::Whole {
             Step::Ask(0, Some(self.swap_to_end(restore, row)))
         } else if (row.head().is_none() && shown != Standing::Old) || self.has_stood_still(row) {
             self.claim(restore, row)
@@ -155,8 +151,8 @@ impl Anchoring {
         }
     }
 
-    /// Another process may have voted since this log took its fence.
-    fn forget_fences(&mut self, restore: &mut Restore) {
+    /// Another process may have been admitted since this log made its claim.
+    fn forget_claim(&mut self, restore: &mut Restore) {
         (self.is_reload, restore.follows_break) = (false, true);
         if restore.replay.is_recovering() {
             restore.replay.distrust(WallTime::default());
@@ -182,14 +178,13 @@ impl Anchoring {
         // Another's claim may be a stray start's, which an operator can overrule. But this very log has got further.
         let claims = [row.head(), restore.head()].map(|it| it.map(|head| head.claim()));
         let is_behind = self.standing == Standing::Old && claims[0] == claims[1];
-        if restore.replay.has_lineups() && (is_exposed || is_behind) {
+        if is_exposed || is_behind {
             restore.condemn();
         }
         // Nor may it cancel an operator's word. A log that the row shows to be old recovers all the same.
-        // Under lineups a founder's is one too, since a claim ends any life that has run.
+        // A founder's is one too, since a claim ends any life that has run.
         let end = match &mut self.testimony {
-            Testimony::Vouched(end, _) | Testimony::Alone(end) => Some(end),
-            Testimony::Word(end) if restore.replay.has_lineups() => Some(end),
+            Testimony::Word(end) | Testimony::Vouched(end) | Testimony::Alone(end) => Some(end),
             _ => None,
         };
         if let Some(end) = end.filter(|end| **end == restore.replay.position().index) {
@@ -210,7 +205,7 @@ impl Anchoring {
         }
     }
 
-    /// Sits out the quarantine, if a fence is to be taken, and keeps the row moving meanwhile.
+    /// Sits out the quarantine, if it needs a new life, and keeps the row moving meanwhile.
     fn on_held(&mut self, restore: &mut Restore, row: Row, holder: Holder) -> Step {
         let (witness, start) = restore.consult(self.testimony, self.trusts_disk);
         let quarantine = match start {

@@ -12,8 +12,6 @@ pub struct Caller {
     pub connection: Connection,
     /// Whose connection that is.
     pub source: Source,
-    /// The version of the wire that the connection agreed on.
-    pub version: u8,
     /// If it is a validator's: the generation of the key that it proved.
     pub generation: Generation,
 }
@@ -49,7 +47,6 @@ pub(super) struct Return {
     pub connection: Connection,
     /// Whose connection that is.
     pub source: Source,
-    pub version: u8,
     pub id: u64,
     /// If the request was relayed in a relayed message: who wrote that, and the id that the request had inside.
     pub relayed: Option<(ValidatorId, u64)>,
@@ -61,7 +58,6 @@ impl Return {
         Self {
             connection: caller.connection,
             source: caller.source,
-            version: caller.version,
             id,
             relayed: None,
         }

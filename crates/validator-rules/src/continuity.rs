@@ -1,4 +1,4 @@
-//! Whether a process has had the anchor's row to itself. `takeover.rs` in `lantern-safety` says what follows from a *break*.
+//! Whether a process has had the anchor's row to itself. `lives/admission.rs` in `lantern-safety` says what follows from a *break*.
 //!
 //! A row that was claimed and then restored holds the same head as before. But it is another *version*: a restore writes the row
 //! anew, or starts another server. Only a snapshot of the server's memory brings a version back. So a silence that was long enough

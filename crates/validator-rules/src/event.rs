@@ -55,14 +55,8 @@ pub enum Event {
     Recovering,
     /// It doubts its disk, and so do peers, or too few have reported for long.
     DoubtLasts,
-    /// A peer has shown that its key is enrolled in an anchor, and it has none. It will not vote.
-    Barred,
-    /// Peers say that a process with its key and no anchor may have joined. Its enrolment waits for its operator.
-    CopyMayRun,
     /// Another process has taken its key while it ran. The driver must not load it again.
     GaveWay,
-    /// It raised its fence for a peer.
-    Fenced,
     /// It refused a peer's report, which had a lock that no honest validator can hold.
     ReportRefused,
     /// It adopted a peer's lock.

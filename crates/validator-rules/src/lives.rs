@@ -1,4 +1,4 @@
-//! Carrying claims, surveys and reports, once version 2 is open. The rules, and why they are safe, are in `lives.rs` of
+//! Carrying claims, surveys and reports. The rules, and why they are safe, are in `lives.rs` of
 //! `lantern-safety`. Everything that is decided here serves only liveness.
 //!
 //! - `showing.rs`: whoever makes lineups learns of each claim before a floor rises to it.

@@ -33,7 +33,12 @@ impl Rostering {
 
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net) {
         let approved = self.approved.as_ref();
-        if approved.is_none() && replica.safety().rosters().latest().is_none() {
+        // A chain that is still below version 2 lacks the roster that opened that.
+        let rosters = replica.safety().rosters();
+        if approved.is_none()
+            && rosters.latest().is_none()
+            && rosters.protocol() >= Protocol::LINEUPS
+        {
             return;
         }
 
@@ -133,22 +138,6 @@ impl Rostering {
 
 fn turn(replica: &Replica) -> u64 {
     replica.now().wall.0 / replica.network().parameters().checkpoint_turn_ms
-}
-
-/// Takes in the `latest` proof of a peer that reports. Returns whether we now hold as much, so that its report may count.
-pub(super) fn on_reported(
-    replica: &mut Replica,
-    net: &mut Net,
-    peer: ValidatorId,
-    latest: ProvedRoster,
-) -> bool {
-    let theirs = latest.rank();
-    // A liar can send a report unasked.
-    if replica.safety().fence_to_request().is_some() {
-        replica.learn_roster(latest);
-    }
-    catch_up(replica, net, peer, theirs);
-    replica.safety().rosters().rank() >= theirs
 }
 
 /// Asks `peer` for what we lack, if its rank is above ours.

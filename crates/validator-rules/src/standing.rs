@@ -5,7 +5,7 @@ use lantern_protocol::{
     ValidatorId,
     wire::{Phase, Status},
 };
-use lantern_safety::{Duration, Instant};
+use lantern_safety::Instant;
 use std::collections::BTreeMap;
 
 /// Whether a fresh batch would get a vote, and if not, why.
@@ -13,52 +13,22 @@ use std::collections::BTreeMap;
 pub enum Standing {
     /// As the phase says.
     In(Phase),
-    /// Every batch is either behind its fence or too early, as after it has joined among clocks that were all fast.
-    Fenced,
     /// Its peers' clocks are so far ahead that their batches are too early.
     SlowClock,
-    /// It stays in that phase until its operator acts.
-    Barred(Bar, Phase),
-}
-
-/// What peers have shown of a key, that keeps this process from joining.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Bar {
-    /// It is enrolled in an anchor, and this process has none.
-    Enrolled,
-    /// It has left this process's anchor.
-    Left,
-    /// Another process may run with it and no anchor.
-    CopyMayRun,
 }
 
 impl Standing {
     pub(crate) fn of(replica: &Replica) -> Self {
-        let (safety, standing) = (replica.safety(), Self::unless_barred(replica));
-        let bar = match safety.wal().is_anchored() {
-            _ if replica.is_voting() || safety.has_lineups() => return standing,
-            true if safety.is_barred() => Bar::Left,
-            false if safety.is_barred() => Bar::Enrolled,
-            _ if safety.suspects_copy() => Bar::CopyMayRun,
-            _ => return standing,
-        };
-        Self::Barred(bar, standing.phase())
-    }
-
-    pub(crate) fn unless_barred(replica: &Replica) -> Self {
         let safety = replica.safety();
-        let skew = Duration(replica.network().parameters().skew_ms);
         if safety.is_doubting() {
             Self::In(Phase::Doubting)
         } else if !replica.is_voting() {
             Self::In(safety.phase())
-        } else if !safety.has_joined_durably() || safety.is_calling_roll() {
+        } else if !safety.has_joined_durably() || safety.awaits_denials() {
             // Once told that it votes, an operator may go on to wipe another. A crash must not then leave both recovering.
             Self::In(Phase::Joining)
         } else if replica.is_clock_slow() {
             Self::SlowClock
-        } else if safety.fence_in_force() >= replica.now().wall + skew {
-            Self::Fenced
         } else if replica.rejects_batches().is_some() {
             Self::In(Phase::Full)
         } else {
@@ -69,8 +39,8 @@ impl Standing {
     /// The wire has one phase for all that answer, and refuse batches.
     pub fn phase(self) -> Phase {
         match self {
-            Self::In(phase) | Self::Barred(_, phase) => phase,
-            Self::Fenced | Self::SlowClock => Phase::Full,
+            Self::In(phase) => phase,
+            Self::SlowClock => Phase::Full,
         }
     }
 }

@@ -7,12 +7,12 @@
 //! - It is rewritten after each sync, before the validator is told. So no vote rests on a record beyond it.
 //! - It is also rewritten before each write. So a log that goes beyond it was written without it, and it is out of date.
 //! - A start that doubts its disk leaves none until it has joined. Otherwise a crash would end the doubt.
-//!   Under lineups so does a lost one, whose positions are also those of other old disks until it claims a life.
+//!   So does a lost one, whose positions are also those of other old disks until it claims a life.
 //!
 //! An anchor speaks where the witness is silent. Where both speak, the harsher verdict wins.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Millis, Position};
+use lantern_protocol::Position;
 use lantern_safety::{Record, Replay, WallTime, anchor::Standing};
 
 /// What outlives the process.
@@ -30,9 +30,9 @@ pub enum Testimony {
     },
     /// An operator's command has found that the log is whole, when it ended at this index.
     Word(u64),
-    /// The same, by `lantern trust` at this time of day and this uptime. That also answers whatever doubt an anchor raises.
-    Vouched(u64, (Millis, Millis)),
-    /// The same, and no other process has voted with the key, and none that has run will run again. Only version 2 takes it.
+    /// The same, by `lantern trust`.
+    Vouched(u64),
+    /// The same, and no other process has voted with the key, and none that has run will run again.
     Alone(u64),
 }
 
@@ -42,7 +42,7 @@ impl Testimony {
         match self {
             Self::Nothing => false,
             Self::Seen { synced, written } => (synced..=written).contains(&end),
-            Self::Word(index) | Self::Vouched(index, _) | Self::Alone(index) => end.index == index,
+            Self::Word(index) | Self::Vouched(index) | Self::Alone(index) => end.index == index,
         }
     }
 
@@ -51,8 +51,20 @@ impl Testimony {
         match self {
             Self::Nothing => false,
             Self::Seen { synced, .. } => end < synced,
-            Self::Word(index) | Self::Vouched(index, _) | Self::Alone(index) => end.index < index,
+            Self::Word(index) | Self::Vouched(index) | Self::Alone(index) => end.index < index,
         }
+    }
+}
+
+/// Where a log of this `length` ends. Its last recovery state names the incarnation.
+pub fn end_of_log(length: u64, mut latest_first: impl Iterator<Item = Record>) -> Position {
+    let incarnation = latest_first.find_map(|record| match record {
+        Record::Recovery(state) => Some(state.incarnation().0),
+        _ => None,
+    });
+    Position {
+        incarnation: incarnation.unwrap_or(0),
+        index: length,
     }
 }
 
@@ -76,7 +88,6 @@ pub struct Witness {
     written: Position,
     /// Whether a later start could rely on the log, as it is written so far.
     is_reliable: bool,
-    has_lineups: bool,
     /// Whether all from `synced` to `written` is one life's history, and none of it a lost store's.
     is_one_history: bool,
 }
@@ -88,9 +99,7 @@ impl Witness {
         let (mut start, latest) = match testimony {
             // No witness follows it, and none could make it any more lost.
             Testimony::Nothing | Testimony::Seen { .. }
-                if replay.has_lineups()
-                    && replay.is_certainly_lost()
-                    && replay.standing() != Some(Standing::Doubted) =>
+                if replay.is_certainly_lost() && replay.standing() != Some(Standing::Doubted) =>
             {
                 (Start::Restart, end)
             }
@@ -98,27 +107,19 @@ impl Witness {
                 (Start::Rollback, written.max(synced))
             }
             // Two copies of a store could each be given the word, and must not share a life.
-            Testimony::Vouched(index, _) | Testimony::Alone(index)
-                if end.index == index && replay.has_lineups() =>
-            {
+            Testimony::Vouched(index) | Testimony::Alone(index) if end.index == index => {
                 (Start::Doubt, end)
             }
-            _ if replay.has_lineups()
-                && !replay.is_recovering()
-                && !replay.has_its_keeper(testimony.vouches_for(end)) =>
-            {
+            _ if !replay.is_recovering() && !replay.has_its_keeper(testimony.vouches_for(end)) => {
                 (Start::Doubt, end)
             }
-            Testimony::Word(index) | Testimony::Vouched(index, _) if end.index == index => {
-                (Start::Restart, end)
-            }
+            Testimony::Word(index) if end.index == index => (Start::Restart, end),
             _ if replay.standing() == Some(Standing::Doubted) => (Start::Doubt, end),
-            _ if replay.has_accepted_loss() => (Start::Doubt, end),
             Testimony::Seen { written, .. } if end <= written => (Start::Restart, written),
             _ if replay.standing().is_some() && !testimony.exposes(end) => (Start::Restart, end),
             _ => (Start::Doubt, end),
         };
-        // An old copy of a recovery has a fence that later votes have passed, and an incarnation that they have used.
+        // An old copy of a recovery has an incarnation that later votes have used.
         if !replay.is_trusted() || (start == Start::Doubt && replay.is_recovering()) {
             start = Start::Recovery;
         }
@@ -128,8 +129,7 @@ impl Witness {
             Start::Restart | Start::Doubt => {}
         }
 
-        let has_lineups = replay.has_lineups();
-        let is_reliable = start == Start::Restart && !(has_lineups && replay.is_recovering());
+        let is_reliable = start == Start::Restart && !replay.is_recovering();
         let synced = match (start, testimony) {
             _ if is_reliable => Some(end),
             // Only this shows that the log is old, and that any other as short is.
@@ -140,7 +140,6 @@ impl Witness {
             synced,
             written: end,
             is_reliable,
-            has_lineups,
             is_one_history: is_reliable,
         };
         (witness, start)
@@ -150,7 +149,7 @@ impl Witness {
     pub fn on_append(&mut self, record: &Record) {
         self.written.index += 1;
         if let Record::Recovery(state) = record {
-            let is_lost = self.has_lineups && state.is_recovering();
+            let is_lost = state.is_recovering();
             self.is_one_history &= !is_lost && self.written.incarnation == state.incarnation().0;
             self.written.incarnation = state.incarnation().0;
             self.is_reliable = !is_lost && (self.is_reliable || !state.is_restarting());
@@ -170,7 +169,7 @@ impl Witness {
     /// What the next start must be told.
     pub fn testimony(&self) -> Testimony {
         // An empty span still exposes a shorter log, and vouches for none.
-        let written = match self.has_lineups && !self.is_one_history {
+        let written = match !self.is_one_history {
             true => Position::default(),
             false => self.written,
         };

@@ -15,7 +15,7 @@ const LAYERS: &[&[&str]] = &[
     &[
         "finish",
         "reads",
-        "rejoin",
+        "clock_polls",
         "lives",
         "checkpoint",
         "roster",
@@ -24,7 +24,7 @@ const LAYERS: &[&[&str]] = &[
     &["Validator"],
     &["requests", "restore"],
     &["continuity"],
-    &["anchoring", "enrolling"],
+    &["anchoring"],
 ];
 
 fn layer_of(module: &str) -> Option<usize> {

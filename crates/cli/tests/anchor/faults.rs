@@ -4,7 +4,6 @@
 use crate::{
     anchored,
     cluster::{ALL, Cluster, eventually, key_file, reserve_port},
-    enrolled,
     wire::{batch, batch_under},
 };
 use lantern_protocol::{
@@ -444,77 +443,6 @@ async fn a_new_server_has_peers_asked() {
     assert!(breaks() < before + 10, "an ordinary round is no break");
 }
 
-/// Bug Z402.
-#[tokio::test]
-async fn a_key_file_and_settings_from_before_enrolment_give_no_second_receipt() {
-    let (mut cluster, _postgres) = enrolled().await;
-    cluster.kill(&[0]);
-    let _ports = cluster.copy_to_twin();
-    cluster.restart(&[0]).await;
-    std::fs::remove_dir_all(cluster.path(TWIN, "store")).unwrap();
-    lantern_net::KeyFile::set_anchor(&cluster.path(TWIN, "validator.key"), None).unwrap();
-    cluster.name_anchor(TWIN, None);
-    cluster.start(TWIN, "");
-    let is_barred = |it: &Cluster| {
-        it.log(TWIN)
-            .contains("peers show that this key is enrolled")
-    };
-    eventually("its voting or finding out", async || {
-        (is_barred(&cluster) || cluster.get(TWIN, "/ready").await.is_some()).then_some(())
-    })
-    .await;
-
-    let [run, rival] = [5, 6].map(|amount| cluster.run(2, 0..1, amount));
-    cluster.kill(&[LIAR]);
-    cluster.signal(2, Signal::STOP);
-    eventually("a receipt", async || cluster.receipt([0, 1], &run).await).await;
-    cluster.kill(&[0, 1]);
-    cluster.dial(TWIN);
-    assert_eq!(
-        cluster.ask(0, Request::Vote(batch(&rival))).await,
-        Some(Reply::Rejected(RequestError::NotReady)),
-        "a vote for a second receipt"
-    );
-
-    cluster.is_unready_for(TWIN, "this key is enrolled").await;
-
-    // This very key file can leave the anchor. It then makes up for the other's vote.
-    cluster.kill(&[TWIN]);
-    cluster.succeeds(TWIN, "anchor leave --lost", "has left");
-    cluster.signal(2, Signal::CONT);
-    cluster.restart(&[1, LIAR, TWIN]).await;
-    assert_ne!(cluster.refusals(0, &rival).await, []);
-}
-
-/// Bug Z761.
-#[tokio::test]
-async fn an_enrolment_beside_a_copy_waits_until_its_operator_has_ended_that() {
-    let (mut cluster, postgres) = (Cluster::in_version_1().await, crate::Postgres::new());
-    cluster.kill(&[0]);
-    let _ports = cluster.copy_to_twin();
-    std::fs::remove_dir_all(cluster.path(TWIN, "store")).unwrap();
-    cluster.name_anchor(0, Some(&postgres.url()));
-    cluster.succeeds(0, "anchor setup", "is ready");
-    cluster.succeeds(0, "anchor enrol", "Its store is whole");
-    cluster.restart(&[TWIN]).await;
-
-    cluster.start(0, "");
-    cluster.logs(0, "run `lantern anchor enrol --alone`").await;
-    // Bug Z1447.
-    cluster.is_unready_for(0, "enrol --alone").await;
-    let run = cluster.run(2, 0..1, 5);
-    assert_eq!(
-        cluster.ask(0, Request::Vote(batch(&run))).await,
-        Some(Reply::Rejected(RequestError::NotReady))
-    );
-    cluster.refuses(0, "anchor enrol --alone", "another process");
-
-    cluster.kill(&[0, TWIN]);
-    cluster.succeeds(0, "anchor enrol --alone", "your word that no copy runs");
-    cluster.restart(&[0]).await;
-    cluster.pay(&ALL, &run).await;
-}
-
 /// Bug W30a.
 #[tokio::test]
 async fn of_two_processes_on_two_primaries_the_first_gives_way() {
@@ -534,14 +462,4 @@ async fn of_two_processes_on_two_primaries_the_first_gives_way() {
     let loser = eventually("one's giving way", find).await;
     cluster.votes(TWIN - loser).await;
     assert_eq!(cluster.get(loser, "/ready").await, None);
-}
-
-/// Bug Z1676. `619b9194` adds one to `swaps` with each write.
-#[tokio::test]
-async fn a_stamp_that_an_older_build_has_counted_on_is_not_taken_for_a_restore() {
-    let (mut cluster, postgres) = enrolled().await;
-    cluster.kill(&[0, 3]);
-    postgres.sql("UPDATE lantern_anchors SET swaps = swaps + 3");
-    cluster.restart(&[0]).await;
-    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
 }

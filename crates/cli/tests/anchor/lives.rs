@@ -1,13 +1,15 @@
-//! What version 2 of the rules lets an operator do, and how a network of version 1 gets there.
+//! What lives let an operator do.
 
 use crate::{
     anchored,
     cluster::{ALL, Cluster, eventually},
-    enrolled,
     faults::TWIN,
     postgres::Postgres,
 };
-use lantern_protocol::{Life, ValidatorId};
+use lantern_protocol::{
+    Life, Rank, ValidatorId,
+    wire::{Reply, Request},
+};
 use serde_json::Value;
 use std::fs;
 
@@ -19,11 +21,6 @@ impl Cluster {
             status["life"].as_str().map(Into::into)
         })
         .await
-    }
-
-    /// The version of its store's format.
-    fn label(&self, id: ValidatorId) -> u8 {
-        fs::read(self.path(id, "store/label")).unwrap()[0]
     }
 
     /// A command gives up on validators that are slow to answer.
@@ -51,10 +48,6 @@ async fn an_anchor_is_added_changed_and_dropped_by_editing_its_setting() {
         assert_eq!(cluster.life(0).await, life, "{anchor}");
     }
     assert_eq!(fs::read(cluster.path(0, "validator.key")).unwrap(), key);
-
-    for command in ["enrol", "leave", "leave --lost", "setup --lost"] {
-        cluster.refuses(0, &format!("anchor {command}"), "edit `anchor`");
-    }
 }
 
 #[tokio::test]
@@ -141,49 +134,6 @@ async fn after_a_stray_twin_and_beside_a_dark_validator_it_takes_the_word_alone(
     .await;
 }
 
-#[tokio::test]
-async fn a_roster_opens_version_2_and_frees_every_key_from_its_anchor() {
-    let (mut cluster, _postgres) = enrolled().await;
-    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
-    assert_eq!(
-        ALL.map(|id| cluster.label(id)),
-        [6; 4],
-        "it can go back a release"
-    );
-    cluster.kill(&[3]);
-    cluster.refuses(3, "trust --alone", "needs version 2");
-
-    cluster
-        .insist(0, "roster draft --network ../network --protocol 2")
-        .await;
-    for id in [0, 1, 2] {
-        cluster.insist(id, "roster approve ../0/roster.json").await;
-    }
-    for id in [0, 1, 2] {
-        cluster.logs(id, "step=Open").await;
-    }
-    cluster.pay(&[0, 1, 2], &cluster.run(1, 1..2, 1)).await;
-    assert!(cluster.metric(0, "seats_in_life_0").await >= 1.0);
-    cluster.restart(&[3]).await;
-    cluster.pay(&ALL, &cluster.run(1, 2..3, 1)).await;
-    assert_eq!(ALL.map(|id| cluster.label(id)), [7; 4]);
-    for id in ALL {
-        let has_left = async || (cluster.metric(id, "seats_in_life_0").await == 0.0).then_some(());
-        eventually("every seat's leaving life 0", has_left).await;
-    }
-
-    // The store shows that version 2 is open. With no store, the network folder must.
-    cluster.name_anchor(0, Some("none"));
-    cluster.restart(&[0]).await;
-    cluster.kill(&[0]);
-    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
-    cluster.refuses_to_start(0, "lantern roster fetch").await;
-    cluster.insist(0, "roster fetch --network ../network").await;
-    cluster.restart(&[0]).await;
-    cluster.pay(&ALL, &cluster.run(1, 3..4, 1)).await;
-    cluster.assert_settled(&ALL, 4).await;
-}
-
 /// Otherwise an exact clone of its store could take life 0 too, on the word of the row.
 #[tokio::test]
 async fn a_founder_keeps_life_0_only_with_the_anchor_that_it_was_founded_with() {
@@ -198,4 +148,31 @@ async fn a_founder_keeps_life_0_only_with_the_anchor_that_it_was_founded_with() 
         cluster.start(id, "");
         cluster.is_unready_for(id, "doubting").await;
     }
+}
+
+/// Bug Z1053.
+#[tokio::test]
+async fn a_roster_that_one_folder_holds_outlives_the_loss_of_every_disk() {
+    let mut cluster = Cluster::new().await;
+    let describe = format!("roster describe --endpoint {}", cluster.config(1).listen);
+    for command in [&describe, "roster draft --network ../network seat.json"] {
+        cluster.insist(1, command).await;
+    }
+    for id in ALL {
+        cluster.insist(id, "roster approve ../1/roster.json").await;
+    }
+    for id in ALL {
+        cluster.logs(id, "step=Open").await;
+    }
+    cluster.insist(0, "roster fetch --network ../network").await;
+
+    cluster.kill(&ALL);
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    cluster.start(0, "");
+    let request = Request::Rosters(Rank::open(0));
+    let reply = eventually("its rosters", async || {
+        cluster.ask(0, request.clone()).await
+    })
+    .await;
+    assert!(matches!(reply, Reply::Rosters(page) if page.rank == Rank::open(1)));
 }

@@ -13,15 +13,13 @@ mod wire;
 mod faults;
 #[path = "../harness/mod.rs"]
 mod harness;
-mod leaving;
 mod lives;
 mod operating;
 mod postgres;
 mod switchover;
-mod tables;
 mod words;
 
-use cluster::{ALL, Cluster, eventually};
+use cluster::{Cluster, eventually};
 use lantern_protocol::ValidatorId;
 use postgres::Postgres;
 use std::process::Command;
@@ -34,19 +32,6 @@ async fn anchored_at(url: &str) -> Cluster {
 async fn anchored() -> (Cluster, Postgres) {
     let postgres = Postgres::new();
     (anchored_at(&postgres.url()).await, postgres)
-}
-
-/// A running network of version 1, whose validators began with no anchor, and were then enrolled.
-async fn enrolled() -> (Cluster, Postgres) {
-    let (mut cluster, postgres) = (Cluster::in_version_1().await, Postgres::new());
-    cluster.kill(&ALL);
-    for id in ALL {
-        cluster.name_anchor(id, Some(&postgres.url()));
-        cluster.succeeds(id, "anchor setup", "is ready");
-        cluster.succeeds(id, "anchor enrol", "Its store is whole");
-    }
-    cluster.restart(&ALL).await;
-    (cluster, postgres)
 }
 
 impl Cluster {

@@ -3,7 +3,6 @@
 use crate::{
     anchored_at,
     cluster::{ALL, Cluster, eventually},
-    enrolled,
     postgres::Postgres,
 };
 use lantern_net::{KeyFile, NetworkFolder};
@@ -196,124 +195,6 @@ async fn init_anchors_a_new_validator_whose_first_start_may_follow_a_reboot() {
     cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
 }
 
-#[tokio::test]
-async fn a_store_that_no_witness_vouches_for_is_enrolled_in_doubt() {
-    let (mut cluster, postgres) = (Cluster::in_version_1().await, Postgres::new());
-    cluster.name_anchor(0, Some(&postgres.url()));
-    cluster.succeeds(0, "anchor setup", "is ready");
-    cluster.refuses(0, "anchor enrol", "another process");
-    cluster.reboot(&[0]);
-    cluster.refuses(0, "validator", "run `lantern anchor enrol`");
-    cluster.succeeds(0, "anchor enrol", "waits for its peers");
-    cluster.succeeds(0, "anchor enrol", "nothing has changed");
-
-    cluster.restart(&[0]).await;
-    assert!(cluster.log(0).contains("the disk is in doubt"));
-    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
-}
-
-#[tokio::test]
-async fn a_store_that_was_enrolled_in_doubt_refuses_an_older_key_file_before_its_first_start() {
-    let (mut cluster, postgres) = (Cluster::in_version_1().await, Postgres::new());
-    cluster.reboot(&[0]);
-    cluster.name_anchor(0, Some(&postgres.url()));
-    cluster.succeeds(0, "anchor setup", "is ready");
-    cluster.succeeds(0, "anchor enrol", "waits for its peers");
-
-    KeyFile::set_anchor(&cluster.path(0, "validator.key"), None).unwrap();
-    cluster.name_anchor(0, None);
-    cluster.start(0, "");
-    assert!(
-        !eventually("an exit", async || cluster.exit(0))
-            .await
-            .success()
-    );
-    assert!(cluster.log(0).contains("this store is enrolled"));
-}
-
-#[tokio::test]
-async fn an_enrolled_key_runs_without_its_anchor_only_once_it_has_left() {
-    let (mut cluster, postgres) = enrolled().await;
-    cluster.kill(&[0]);
-    cluster.copy((0, "validator.key"), (0, "old.key"));
-    for other in [None, Some("none"), Some(&*format!("{}2", postgres.url()))] {
-        cluster.name_anchor(0, other);
-        cluster.refuses(0, "validator", "must not run without it");
-    }
-
-    cluster.name_anchor(0, Some(&postgres.url()));
-    cluster.succeeds(0, "anchor leave", "has left");
-    cluster.name_anchor(0, Some("none"));
-    cluster.restart(&[0]).await;
-    assert!(cluster.log(0).contains("recovering"));
-    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
-
-    // The row knows nothing of that vote, so it must not vouch for an old copy.
-    cluster.kill(&[0]);
-    cluster.copy((0, "validator.key"), (0, "new.key"));
-    cluster.copy((0, "old.key"), (0, "validator.key"));
-    cluster.name_anchor(0, Some(&postgres.url()));
-    cluster.start(0, "");
-    assert!(
-        !eventually("an exit", async || cluster.exit(0))
-            .await
-            .success()
-    );
-    assert!(cluster.log(0).contains("has left its anchor"));
-
-    cluster.kill(&[0]);
-    cluster.copy((0, "new.key"), (0, "validator.key"));
-    cluster.succeeds(0, "anchor enrol", "Its store is whole");
-    cluster.restart(&[0]).await;
-    cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;
-}
-
-#[tokio::test]
-async fn a_key_file_from_before_enrolment_runs_an_enrolled_store_only_once_it_has_left() {
-    let (mut cluster, postgres) = enrolled().await;
-    for (id, leave) in [(0, "anchor leave"), (1, "anchor leave --lost")] {
-        cluster.kill(&[id]);
-        KeyFile::set_anchor(&cluster.path(id, "validator.key"), None).unwrap();
-        // To declare the store old is not to leave.
-        for (anchor, is_old) in [(None, false), (Some("none"), true)] {
-            cluster.name_anchor(id, anchor);
-            if is_old {
-                cluster.succeeds(id, "recover", "");
-            }
-            cluster.start(id, "");
-            let exit = eventually("an exit", async || cluster.exit(id)).await;
-            assert!(!exit.success());
-            assert!(cluster.log(id).contains("this store is enrolled"));
-            cluster.kill(&[id]);
-        }
-
-        if id == 0 {
-            cluster.name_anchor(id, Some(&postgres.url()));
-        }
-        cluster.succeeds(id, leave, "has left");
-        cluster.name_anchor(id, Some("none"));
-        cluster.restart(&[id]).await;
-    }
-    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
-}
-
-/// Bug O1. To go back a release, an operator sets the store aside.
-#[tokio::test]
-async fn a_key_that_has_left_recovers_without_the_store_that_it_left_on() {
-    let (mut cluster, _postgres) = enrolled().await;
-    cluster.kill(&[0, 1]);
-    cluster.refuses(0, "anchor leave", "nothing has changed");
-    cluster.restart(&[0, 1]).await;
-    assert!(!cluster.log(0).contains("recovering"));
-
-    cluster.kill(&[0]);
-    cluster.succeeds(0, "anchor leave", "has left");
-    fs::rename(cluster.path(0, "store"), cluster.path(0, "aside")).unwrap();
-    cluster.name_anchor(0, Some("none"));
-    cluster.restart(&[0]).await;
-    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
-}
-
 /// Leaves validator 0 with no store, and with the key and the genesis of a real network.
 fn make_real(cluster: &mut Cluster) {
     cluster.kill(&ALL);
@@ -414,15 +295,6 @@ async fn on_a_real_network_the_settings_must_say_what_becomes_of_receipts() {
     fs::remove_dir_all(place).unwrap();
     cluster.start(0, "");
     cluster.status(0).await;
-}
-
-/// What is left of bug Z1446: the table is not in the place that the key's id names, as in another cluster.
-#[tokio::test]
-#[should_panic(expected = "is not the one that this key was enrolled in")]
-async fn a_dump_from_before_the_table_had_an_id_needs_no_operator() {
-    let (cluster, postgres) = enrolled().await;
-    postgres.sql("COMMENT ON TABLE lantern_anchors IS NULL");
-    cluster.succeeds(0, "anchor status", "is fit");
 }
 
 /// Bug V1a.

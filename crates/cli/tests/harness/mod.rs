@@ -218,7 +218,7 @@ impl Net {
         library
     }
 
-    /// Founds a prepared network again, as it was done before accounts could thaw, and saves the roster that has since let them.
+    /// Founds a prepared network again, as it was done before accounts could thaw, and saves the roster that has since opened today's rules.
     pub fn refound_without_lanes(&mut self) {
         let mut genesis = self.network().genesis().clone();
         genesis.epoch = 0;
@@ -228,7 +228,7 @@ impl Net {
             let path = self.path(&format!("localnet/validators/{id}/validator.key"));
             lantern_net::KeyFile::load_for(&path, self.network()).unwrap()
         };
-        old_network::save_thawing_roster(&self.path("localnet/network"), key);
+        old_network::save_roster(&self.path("localnet/network"), key);
         for id in self.network().validators() {
             let home = format!("localnet/validators/{id}");
             std::fs::remove_dir_all(self.path(&home).join("store")).unwrap();

@@ -1,16 +1,16 @@
-//! Networks that were founded before accounts could thaw.
+//! Networks that were founded under older rules.
 
 use lantern_net::NetworkFolder;
 use lantern_protocol::*;
 use std::path::Path;
 
-/// Saves in `folder` an open roster that lets them, signed with each validator's `key`.
-pub fn save_thawing_roster(folder: &Path, key: impl Fn(ValidatorId) -> SecretKey) {
+/// Saves in `folder` a roster that has opened version 2, signed with each validator's `key`.
+pub fn save_roster(folder: &Path, key: impl Fn(ValidatorId) -> SecretKey) {
     let network = NetworkFolder::load_genesis(folder).unwrap();
     let roster = Roster {
         number: 1,
         previous: network.id(),
-        protocol: Protocol::THAWS,
+        protocol: Protocol::LINEUPS,
         descriptors: Vec::new(),
     };
     let (turn, step, lineup) = (1, Step::Open, LineupId::ZERO);

@@ -3,7 +3,7 @@
 use super::{Net, PATIENCE};
 use lantern_net::Frame;
 use lantern_protocol::{
-    SignedBatch, SignedTransfer, ValidatorId, Vote, decode,
+    Life, Lineup, SignedBatch, SignedTransfer, ValidatorId, Vote, decode,
     wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -21,12 +21,18 @@ pub async fn votes_on<const N: usize>(
     signed: SignedTransfer,
 ) -> (SignedBatch, [Vote; N]) {
     let patient = async {
+        let mut lives = vec![Life::ZERO; net.network().size()];
         loop {
             let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
-            let batch = SignedBatch::new(now.as_millis() as u64, vec![signed]).unwrap();
+            let batch = SignedBatch::under(
+                Lineup::new(0, lives.clone()),
+                now.as_millis() as u64,
+                vec![signed],
+            )
+            .unwrap();
             let mut votes = Vec::new();
             for validator in validators {
-                votes.extend(ask(net, validator, batch.clone()).await);
+                votes.extend(ask(net, validator, batch.clone(), &mut lives).await);
             }
             match votes.try_into() {
                 Ok(votes) => return (batch, votes),
@@ -39,7 +45,13 @@ pub async fn votes_on<const N: usize>(
         .expect("the validator never voted")
 }
 
-async fn ask(net: &Net, validator: ValidatorId, batch: SignedBatch) -> Option<Vote> {
+/// A refusal may show later `lives`.
+async fn ask(
+    net: &Net,
+    validator: ValidatorId,
+    batch: SignedBatch,
+    lives: &mut [Life],
+) -> Option<Vote> {
     let request = Request::Vote(batch);
     let mut connection = net.folder.dialer(validator, None).connect().await.ok()?;
     let frame = Frame::new(&RequestFrame { id: 0, request });
@@ -47,6 +59,13 @@ async fn ask(net: &Net, validator: ValidatorId, batch: SignedBatch) -> Option<Vo
     let reply = decode::<ReplyFrame>(&connection.reader.next().await.ok()?);
     match reply.unwrap().reply {
         Reply::Vote { vote, .. } => Some(vote),
+        Reply::Claims(shown) => {
+            for claim in shown.claims.0 {
+                let life = &mut lives[usize::from(claim.signer)];
+                *life = claim.statement.max(*life);
+            }
+            None
+        }
         _ => None,
     }
 }

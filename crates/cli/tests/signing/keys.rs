@@ -5,7 +5,6 @@ use crate::{
     harness::{Net, Outcome, Process, Server::*, eventually, reserve_address},
     run,
 };
-use lantern_net::KeyFile;
 use serde_json::{Value, json};
 use std::{fs, io::Write as _, os::unix::fs::MetadataExt as _, process::Stdio};
 
@@ -80,15 +79,9 @@ fn a_validator_votes_with_an_encrypted_key_and_only_with_its_passphrase() {
     const KEY: &str = "localnet/validators/0/validator.key";
     let mut net = Net::prepare(AS_LOCALNET);
     let plain: toml::Table = fs::read_to_string(net.path(KEY)).unwrap().parse().unwrap();
-    KeyFile::set_anchor(&net.path(KEY), Some(("db", Some("1d"), None))).unwrap();
     run(&net, examples()[2]);
     let sealed = fs::read_to_string(net.path(KEY)).unwrap();
     assert!(!sealed.contains(plain["seed"].as_str().unwrap()));
-    fs::write(
-        net.path(KEY),
-        sealed.strip_suffix("anchor = \"db\"\n").unwrap(),
-    )
-    .unwrap();
 
     // No quorum is left without validator 0.
     for server in [Validator(1), Validator(2), Gateway(0)] {

@@ -26,11 +26,7 @@ async fn bad_input_is_refused_and_changes_nothing() {
         invalid(Invalid::Signature)
     );
 
-    let report = Request::Report {
-        through: 0,
-        fence: false,
-        after: None,
-    };
+    let report = Request::LifeReport(Default::default(), None);
     for for_validators in [report, Request::Proofs(vec![])] {
         assert_eq!(
             cluster.ask(0, for_validators).await,

@@ -3,8 +3,8 @@
 use lantern_net::{KeyFile, NetworkFolder, Peers};
 use lantern_node::Config;
 use lantern_protocol::{
-    Account, ChunkWriter, Genesis, Lineup, Member, Network, Parameters, Protocol, SecretKey,
-    ValidatorId, decode, wire::Status,
+    Account, ChunkWriter, Genesis, Lineup, Member, Network, Parameters, SecretKey, ValidatorId,
+    decode, wire::Status,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use std::{
@@ -115,12 +115,6 @@ impl Cluster {
         Self::with(u64::MAX, |_| {}).await
     }
 
-    /// The same, as release 0.2.0 founded one.
-    pub async fn in_version_1() -> Self {
-        let epoch = Genesis::epoch_of(Protocol::THAWS);
-        Self::with_genesis(0, u64::MAX, |genesis| genesis.epoch = epoch, |_| {}).await
-    }
-
     pub async fn with(checkpoint_bytes: u64, adjust: impl Fn(&mut Config)) -> Self {
         Self::with_reserve(0, checkpoint_bytes, adjust).await
     }
@@ -139,20 +133,10 @@ impl Cluster {
         choose: impl Fn(&mut Parameters),
         adjust: impl Fn(&mut Config),
     ) -> Self {
-        let choose = |genesis: &mut Genesis| choose(&mut genesis.parameters);
-        Self::with_genesis(reserve, checkpoint_bytes, choose, adjust).await
-    }
-
-    async fn with_genesis(
-        reserve: u64,
-        checkpoint_bytes: u64,
-        choose: impl Fn(&mut Genesis),
-        adjust: impl Fn(&mut Config),
-    ) -> Self {
         let root = TempDir::new().unwrap();
         let path = root.path().join("network");
         let mut genesis = genesis(&NetworkFolder::state(&path), checkpoint_bytes, reserve);
-        choose(&mut genesis);
+        choose(&mut genesis.parameters);
         let network = Network::new(genesis).unwrap();
         let folder = NetworkFolder {
             network,

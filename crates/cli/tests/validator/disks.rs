@@ -286,7 +286,7 @@ async fn no_command_makes_or_marks_a_store_where_its_volume_is_not_mounted() {
 
     fs::remove_file(&point).unwrap();
     fs::create_dir(&point).unwrap();
-    for command in ["recover", "init", "trust", "anchor leave --lost"] {
+    for command in ["recover", "init", "trust", "trust --alone"] {
         let said = cluster.lantern(0, command).stderr;
         assert!(
             String::from_utf8_lossy(&said).contains("which is not mounted"),

@@ -6,10 +6,7 @@ use crate::{
     cluster::{ALL, Cluster, eventually},
     faults::{restart_with_faults, start_with_faults},
 };
-use lantern_protocol::{
-    ValidatorId,
-    wire::{Phase, Reply, Request},
-};
+use lantern_protocol::{ValidatorId, wire::Phase};
 use std::fs;
 
 async fn assert_not_voting(cluster: &Cluster, id: ValidatorId, reason: &str) {
@@ -55,27 +52,6 @@ async fn validators_that_all_reboot_on_fast_clocks_pay_once_those_are_set() {
     }
     faults.iter().for_each(|it| fs::remove_file(it).unwrap());
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
-}
-
-/// O20. Only version 1 of the rules has such fences.
-#[tokio::test]
-async fn validators_whose_fences_are_an_hour_ahead_tell_nobody_that_they_vote() {
-    let mut cluster = Cluster::in_version_1().await;
-    let faults = ALL.map(|id| cluster.path(id, "clock-is-an-hour-fast"));
-    cluster.reboot(&ALL);
-    faults.iter().for_each(|it| fs::write(it, "").unwrap());
-    ALL.iter()
-        .for_each(|&id| start_with_faults(&mut cluster, id));
-    for id in ALL {
-        eventually("voting", async || cluster.get(id, "/ready").await).await;
-    }
-    let counts = async || (cluster.metric(0, "voting").await == 1.0).then_some(());
-    eventually("the gauge", counts).await;
-
-    faults.iter().for_each(|it| fs::remove_file(it).unwrap());
-    assert_not_voting(&cluster, 0, "fenced").await;
-    let reply = eventually("a status", async || cluster.ask(0, Request::Status).await).await;
-    assert!(matches!(reply, Reply::Status(status) if status.phase == Phase::Full));
 }
 
 /// A4, Z1048 and Z1049. One peer is down, so the recovery waits.

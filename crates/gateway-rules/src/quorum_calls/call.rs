@@ -227,8 +227,10 @@ impl QuorumCall {
             }
             // Only the caller can tell which answers are of use, so it is given all that come in time.
             Request::Credits(_) => {
-                let has_all =
-                    able(context, &self.request).all(|peer| self.replies.contains_key(&peer));
+                let has_all = context
+                    .peers
+                    .up()
+                    .all(|peer| self.replies.contains_key(&peer));
                 let is_enough = match has_all || self.repeats >= tuning::REPEATS_FOR_CREDITS {
                     true => self.replies.len() > context.network.faults(),
                     false => has_retried && self.replies.len() >= quorum,
@@ -281,7 +283,10 @@ impl QuorumCall {
                 let is_enough = matches!(self.request, Request::Undecided(..))
                     || whole.count() >= quorum
                     || has_retried
-                    || able(context, &self.request).all(|peer| self.replies.contains_key(&peer));
+                    || context
+                        .peers
+                        .up()
+                        .all(|peer| self.replies.contains_key(&peer));
                 is_enough.then(|| Response::Undecided(pages.cloned().collect()))
             }
         }
@@ -291,12 +296,6 @@ impl QuorumCall {
 /// Whether it asks for account information of either kind.
 pub(super) fn is_look(request: &Request) -> bool {
     matches!(request, Request::AccountInfo(_) | Request::Lanes(_))
-}
-
-/// The validators that can be reached, and that know this kind of request.
-pub(super) fn able(context: &Context, request: &Request) -> impl Iterator<Item = ValidatorId> {
-    let version = request.version();
-    (context.peers.up()).filter(move |&peer| context.peers.speaks(peer, version))
 }
 
 /// What a question is about.

@@ -84,10 +84,9 @@ impl<Q: Kind> Compacting<Q> {
             return proved;
         }
 
-        let speaks = |peer: &ValidatorId| context.peers.speaks(*peer, 6);
         let is_long =
             CompactProof::length(quorum, read.queries.len()) > context.settings.proof_bytes;
-        let can_propose = is_long && results.signers().filter(speaks).count() >= quorum;
+        let can_propose = is_long && results.signers().count() >= quorum;
 
         let mut counters = Vec::new();
         self.unproved.retain(|&(leaf, may_propose)| {
@@ -109,7 +108,7 @@ impl<Q: Kind> Compacting<Q> {
         });
 
         if !counters.is_empty() {
-            let asked = context.peers.up().filter(speaks).collect();
+            let asked = context.peers.up().collect();
             counters.sort_unstable_by_key(|(leaf, _)| *leaf);
             let proposal = Proposal {
                 read: digest,

@@ -147,20 +147,6 @@ fn only_a_quorums_plain_denials_make_a_receipt_not_found() {
     }
 }
 
-/// Bug Z4140. Release 0.2.0 says "not settled" of an undecided slot too.
-#[test]
-fn a_denial_on_wire_5_is_not_a_plain_one() {
-    for (old, code) in [(1, Code::NotFound), (2, Code::Pending)] {
-        let mut world = World::new(4, 20);
-        for validator in 0..old {
-            let version = 5;
-            world.input(0, Input::Speaks { validator, version });
-        }
-        let sought = world.transfer(1, 0, 2, 7);
-        assert_eq!(look_up(&mut world, sought), Err(code));
-    }
-}
-
 /// Bug Z2144. Two vote for it again, and nobody says that it has settled.
 #[test]
 fn a_settled_payment_gets_its_receipt_though_no_quorum_will_vote_again() {

@@ -54,8 +54,8 @@ pub enum Message {
     Checked(Findings),
     /// With the generation of the key that its link proved.
     Reply(ValidatorId, Verified<ReplyFrame>, Grant, Generation),
-    /// It has the version of the wire, if it is up.
-    Link(ValidatorId, Option<u8>),
+    /// Whether it is up.
+    Link(ValidatorId, bool),
     Sibling(SiblingId, SiblingMessage, Grant),
     SiblingLink(SiblingId, bool),
     Snapshot(oneshot::Sender<Snapshot>, Room),

@@ -45,17 +45,11 @@ pub struct Args {
     /// Have validators list the gateways, and so send each other the barriers of their reads.
     #[arg(long)]
     listed: bool,
-    /// Have operators quarrel over rosters. With `--fences`, those switch lanes on.
+    /// Have operators quarrel over rosters.
     #[arg(long)]
     rosters: bool,
-    /// Found the network in version 1, which has fences and tenures in place of lineups.
-    #[arg(long)]
-    fences: bool,
-    /// Found the network in version 1, and open version 2 in mid-run.
-    #[arg(long)]
-    upgrade: bool,
     /// With `--rosters`: the drafts give seats new keys.
-    #[arg(long, requires = "rosters", conflicts_with_all = ["fences", "upgrade"])]
+    #[arg(long, requires = "rosters")]
     keys: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
@@ -78,8 +72,6 @@ pub fn run(
         lanes,
         listed,
         rosters,
-        fences,
-        upgrade,
         keys,
         narrate,
     }: Args,
@@ -102,8 +94,6 @@ pub fn run(
             lanes,
             listed,
             rosters,
-            fences,
-            upgrade,
             keys,
             narrate,
         },

@@ -86,7 +86,7 @@ fn dial(plan: &Plan, clock: Clock, sink: &UnboundedSender<Event>) -> Vec<Link> {
         let index = links.len() as ValidatorId;
         links.push(Link::spawn(dialer, LinkLimits::default(), move |event| {
             let event = match event {
-                LinkEvent::Up(_) => Event::Up(index),
+                LinkEvent::Up => Event::Up(index),
                 LinkEvent::Received(received) => match decode(&received.bytes) {
                     Ok(super::receiver::PADDED) => Event::Padded(index),
                     Ok(number) => Event::Acknowledged(number, clock.now()),

@@ -15,9 +15,6 @@ use shared::Shared;
 use std::{net::SocketAddr, ops::Deref, sync::Arc};
 use tokio::task::JoinHandle;
 
-/// The first version of the wire that has them.
-pub(crate) const SINCE_VERSION: u8 = 5;
-
 /// What a connection must keep of its handshake, in case it is given datagrams.
 pub(crate) struct Ends {
     pub secrets: Secrets,

@@ -2,7 +2,7 @@ use super::*;
 use crate::{
     callers::Connected,
     jobs::start_lookups,
-    verify::tests::{hub, hub_in, key},
+    verify::tests::{hub, key},
 };
 use lantern_net::{Dialer, LinkLimits};
 use lantern_protocol::{Digest, SignedBatch, Transfer, Verify, wire::RequestFrame};
@@ -52,7 +52,6 @@ fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -
         live: hub.live.subscribe(),
         rank: None,
         is_marked: true,
-        store: storage.store.clone(),
     }
 }
 
@@ -68,7 +67,6 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
         generation: 0,
         connection: 0,
         source: Source::Stranger(0),
-        version: lantern_protocol::wire::VERSIONS.reads,
     };
     let address = lantern_net::Identity::address([127, 0, 0, 1].into());
     let (connected, lookups) = Connected::new(&hub.budgets, caller, address);
@@ -139,32 +137,4 @@ async fn long_hand_overs_do_not_wait_for_a_link_that_is_down() {
     driver.writer.finish();
     driver.jobs.finish();
     driver.pruner.finish();
-}
-
-/// Its store is empty, so under version 2 it signs under no lineup, and the zero one is closed.
-#[tokio::test]
-async fn only_a_caller_from_before_lineups_is_told_to_upgrade_and_only_under_them() {
-    let (fenced, upgrade) = (RequestError::Fenced, Invalid::Version.into());
-    for (protocol, version, told) in [
-        (Protocol::LINEUPS, 5, upgrade),
-        (Protocol::LINEUPS, 6, fenced),
-        (Protocol::THAWS, 5, fenced),
-    ] {
-        let hub = Arc::new(hub_in(lantern_protocol::Genesis::epoch_of(protocol)));
-        let (links, folder) = (Links::new(), tempfile::TempDir::new().unwrap());
-        let driver = driver(&hub, &links, &folder);
-        let caller = Caller {
-            connection: 0,
-            source: Source::Stranger(0),
-            version,
-            generation: Default::default(),
-        };
-        let mut reply = Reply::Rejected(fenced);
-        driver.tell_if_outdated(caller, &mut reply);
-        assert_eq!(reply, Reply::Rejected(told));
-
-        driver.writer.finish();
-        driver.jobs.finish();
-        driver.pruner.finish();
-    }
 }

@@ -13,17 +13,13 @@ pub(crate) fn key(validator: u8) -> SecretKey {
 }
 
 pub(crate) fn hub() -> Hub {
-    hub_in(0)
-}
-
-pub(crate) fn hub_in(epoch: u64) -> Hub {
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "test".into(),
         test: true,
         decimals: 0,
         asset: String::new(),
-        epoch,
+        epoch: Genesis::EPOCH,
         validators: (0..4)
             .map(|id| Member {
                 name: id.to_string(),
@@ -58,7 +54,6 @@ fn connect(hub: &Hub, source: Source, connection: u64) -> Arc<Inbound> {
             generation: 0,
             connection,
             source,
-            version: lantern_protocol::wire::VERSIONS.reads,
         },
         anyone(),
     );
@@ -213,16 +208,6 @@ fn a_short_vouch_is_refused_and_fined() {
     let (hub, gateway) = listed();
     assert!(!passes(&hub, &gateway, forgery(&hub, 7, 1)));
     assert!(gateway.take_penalty() >= LEAST_PENALTY);
-}
-
-#[test]
-fn a_batch_that_is_fenced_off_is_refused_before_its_signatures_are_checked() {
-    let (hub, gateway) = listed();
-    let [batch, _] = forgery(&hub, 7, 2);
-    assert!(penalty_for(&hub, &gateway, batch.clone()) >= LEAST_PENALTY);
-
-    *hub.fence.lock() = Some(0);
-    assert_eq!(penalty_for(&hub, &gateway, batch), Duration::ZERO);
 }
 
 #[test]
@@ -496,7 +481,6 @@ fn the_requests_of_a_caller_that_has_hung_up_are_dropped_but_for_its_certificate
             generation: 0,
             connection: 0,
             source: Source::Stranger(0),
-            version: lantern_protocol::wire::VERSIONS.reads,
         },
         anyone(),
     );

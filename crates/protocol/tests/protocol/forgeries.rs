@@ -259,11 +259,6 @@ const REQUESTS: &[Sample<Request>] = &[
         recipients: vec![1],
         from: START,
     },
-    |_| Request::ReportInDoubt {
-        through: 7,
-        after: None,
-    },
-    |forger| Request::Tenure(forger.statement(1, Default::default())),
     |_| Request::Status,
     |_| Request::Checkpoint,
     |_| Request::Blob(Digest::default()),
@@ -281,11 +276,6 @@ const REQUESTS: &[Sample<Request>] = &[
         checkpoint: 0,
     },
     |_| Request::Fetch(vec![Digest::default()]),
-    |_| Request::Report {
-        through: ISSUED,
-        fence: true,
-        after: None,
-    },
     |forger| Request::Finish(forger.batch()),
     |forger| {
         let cut = Cut {
@@ -465,8 +455,6 @@ const REPLIES: &[Sample<Reply>] = &[
         })
     },
     |_| Reply::Status(status()),
-    |_| Reply::Tenures(BorshDeserialize::deserialize(&mut [0; 16].as_slice()).unwrap()),
-    |_| Reply::Spell(lantern_protocol::wire::Spell(7)),
     |_| Reply::Timing(Default::default()),
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
     |_| Reply::Blob(vec![1]),
@@ -489,12 +477,12 @@ const REPLIES: &[Sample<Reply>] = &[
     |forger| Reply::Entries(forger.entries()),
     |forger| {
         let held = vec![forger.held(BOB), forger.held(ALICE)];
-        Reply::Report(Box::new(Report {
+        super::wire::life_report(Report {
             position: START,
             held,
             more: false,
             yours: None,
-        }))
+        })
     },
     |forger| {
         let page = Credits {
@@ -515,13 +503,6 @@ const REPLIES: &[Sample<Reply>] = &[
             newest: Protocol::THAWS,
             is_voting: true,
         }))
-    },
-    |forger| {
-        let report = Report {
-            held: vec![forger.held(ALICE)],
-            ..Report::deserialize(&mut [0; 256].as_slice()).unwrap()
-        };
-        Reply::RosterReport(report.into(), forger.roster().into())
     },
     |forger| Reply::SharedEntries([forger.entries(), forger.entries()].concat()),
     |forger| {
@@ -584,7 +565,7 @@ fn signatures_in_request(request: &Request) -> usize {
             RelayPayload::Reply(answer) => 1 + signatures_in_reply(&answer.reply),
         },
         Request::Propose(_) | Request::Endorse(_) | Request::Ballot(_) => 1,
-        Request::WantCheckpoint(_) | Request::Tenure(_) => 1,
+        Request::WantCheckpoint(_) => 1,
         // These votes mean nothing without their batch. `vouches.rs` spoils them, through `RequestFrame::vouched`.
         Request::Vouch(_) => 0,
         // The rules refuse a compact request. They take what it expands to.
@@ -615,8 +596,6 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::OfferToRelay(_)
         | Request::Follow { .. }
         | Request::Fetch(_)
-        | Request::Report { .. }
-        | Request::ReportInDoubt { .. }
         | Request::Padding(_) => 0,
     }
 }
@@ -630,12 +609,9 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::Survey(survey) => survey.claim.iter().chain(&survey.your_claim).count(),
         Reply::LifeReport(report) => {
             let roster: usize = report.roster.iter().map(signatures_in_roster).sum();
-            report.floors.0.len()
-                + roster
-                + signatures_in_reply(&Reply::Report(report.page.clone().into()))
+            let locks = report.page.held.iter().flat_map(ReportedLock::candidates);
+            report.floors.0.len() + roster + locks.count()
         }
-        // The rules verify those that are news: see `traps/tenures.rs` in the simulator.
-        Reply::Tenures(_) => 0,
         // A `Combiner` checks these, and `short.rs` spoils them.
         Reply::ShortKey(_) | Reply::Share(_) => 0,
         Reply::Vote { refusals, .. } => {
@@ -651,13 +627,10 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::Lanes(info) => info.locks.len(),
         Reply::Credits(_) => 1,
         Reply::Rosters(page) => page.rosters.iter().map(signatures_in_roster).sum(),
-        Reply::RosterReport(report, latest) => {
-            signatures_in_reply(&Reply::Report(report.clone())) + signatures_in_roster(latest)
-        }
         Reply::Undecided(page) => {
             1 + 2 * page.statement.transfers.len() + page.statement.listed().count()
         }
-        Reply::Notices(_) | Reply::Timing(_) | Reply::Spell(_) => 0,
+        Reply::Notices(_) | Reply::Timing(_) => 0,
         Reply::Payments(page) => page
             .bundles
             .iter()
@@ -669,17 +642,12 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::Checkpoint(checkpoint) => checkpoint.iter().map(in_checkpoint).sum(),
         // A relay reads only the envelope. The addressee checks the contents, as a `Request::Relayed`.
         Reply::Relayed(_) => 1,
-        // A page's `end` returns to its signer as a report's `yours`. Only the signer acts on it, and its
-        // rules check the signature then. A bad one must not spoil the report of the honest peer that kept it.
+        // A page's `end` returns to its signer as a survey's `your_end`. Only the signer acts on it, and its
+        // rules check the signature then. A bad one must not spoil the survey of the honest peer that kept it.
         Reply::Page(page) => page.checkpoint.iter().map(in_checkpoint).sum(),
         Reply::Pushed(pushed) | Reply::PushedParts(pushed, _) => {
             pushed.page.checkpoint.iter().map(in_checkpoint).sum()
         }
-        Reply::Report(report) => report
-            .held
-            .iter()
-            .map(|held| held.candidates().count())
-            .sum(),
         Reply::Delivered(_) | Reply::Status(_) | Reply::Blob(_) | Reply::Rejected(_) => 0,
     }
 }

@@ -237,13 +237,11 @@ fn the_lineup_of_all_zeros_has_one_form_and_any_other_takes_8n_plus_4_bytes() {
 }
 
 #[test]
-fn each_request_carries_its_lineup_and_needs_a_newer_wire_only_for_that() {
+fn each_request_carries_its_lineup() {
     for lineup in [Lineup::ZERO, lineup()] {
         for ask in requests_under(lineup.clone()) {
             assert_canonical(&ask);
             assert_eq!(ask.verify(&network()), Ok(()), "{ask:?}");
-            assert_eq!(ask.request.names_a_lineup(), !lineup.is_zero());
-            assert_eq!(ask.request.version() > 5, !lineup.is_zero());
         }
     }
     assert_canonical(&pages_under([lineup(), later(), Lineup::ZERO]));

@@ -108,14 +108,14 @@ fn a_chain_takes_only_the_next_open_roster() {
 }
 
 #[test]
-fn old_validators_are_cut_off_from_finality_and_the_version_applies_from_the_opening() {
+fn the_version_applies_from_the_opening() {
     let mut rosters = Rosters::new(&network());
     let draft = spoilt(&draft(), |draft| draft.protocol = Protocol::LINEUPS);
     let steps = [Step::Back, Step::Commit, Step::Open].map(|step| {
         assert!(rosters.learn(prove(draft.clone(), step, &[0, 1, 2])));
-        (rosters.oldest_validator(), rosters.protocol().0)
+        rosters.protocol().0
     });
-    assert_eq!(steps, [(5, 0), (6, 0), (6, 2)]);
+    assert_eq!(steps, [0, 0, 2]);
 }
 
 #[test]

@@ -184,15 +184,26 @@ fn mangled_messages_never_panic_and_have_one_encoding() {
     }
 }
 
+pub fn life_report(page: Report) -> Reply {
+    Reply::LifeReport(Box::new(LifeReport {
+        life: Life::ZERO,
+        stage: LifeStage::Voting,
+        floors: Claims::default(),
+        turn: 0,
+        roster: None,
+        page,
+    }))
+}
+
 #[test]
 fn a_report_must_name_each_slot_once_and_prove_each_conflict() {
     let report = |held: &[ReportedLock]| {
-        answer(Reply::Report(Box::new(Report {
+        answer(life_report(Report {
             position: Position::default(),
             held: held.to_vec(),
             more: false,
             yours: None,
-        })))
+        }))
     };
     let plain = ReportedLock::from(signed(ALICE, 0, 1));
     let lock = |conflicting, has_more| {

@@ -19,12 +19,12 @@ fn replayed(disk: &[Record], from: u64) -> Replay {
 
 impl Anchored {
     fn new() -> Self {
-        let disk = vec![Record::Founded, Record::Anchor(Mark::enrolling([1; 32]))];
+        let disk = vec![Record::Founded, Record::Anchor(Mark::founding([1; 32]))];
         let mut replay = replayed(&disk, 0);
         let row = Row::Held(replay.head().unwrap(), 0);
         let holder = replay.hold(row).unwrap();
         let mut node = Node::start(disk);
-        node.safety = replay.finish(node.now.wall);
+        node.safety = replay.finish();
         let node = node.joined();
         let mut anchored = Self { node, holder, row };
         anchored.round().unwrap();
@@ -151,9 +151,9 @@ fn a_swap_whose_answer_was_lost_is_repeated_unchanged_and_a_late_copy_does_nothi
 }
 
 #[test]
-fn a_row_that_is_emptied_restored_or_left_displaces_its_holder() {
+fn a_row_that_is_emptied_or_restored_displaces_its_holder() {
     let early = Anchored::new().row;
-    for row in [Row::Empty, early, Row::Left] {
+    for row in [Row::Empty, early] {
         let mut it = Anchored::new();
         drop(it.vote(alice(0, 1)));
         it.round().unwrap();

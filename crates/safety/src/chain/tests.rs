@@ -47,14 +47,11 @@ fn an_attempt_that_was_overtaken_cannot_be_signed() {
 }
 
 #[test]
-fn a_cut_behind_the_fence_is_refused() {
+fn a_cut_that_names_a_former_life_is_refused() {
     let node = Node::wiped().joined();
-    let attempt = node.safety.begin_attempt(
-        node.now,
-        node.safety.fence(),
-        &Default::default(),
-        Instant::ZERO,
-    );
+    let attempt =
+        node.safety
+            .begin_attempt(node.now, node.now.wall, &Default::default(), Instant::ZERO);
     assert_eq!(attempt.unwrap_err(), RequestError::Fenced);
 }
 

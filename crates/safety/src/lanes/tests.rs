@@ -351,8 +351,7 @@ fn a_doubt_keeps_its_own_vote_as_well_as_the_two_heaviest_rivals() {
     node.vote(&[alice(0, 1)]);
     node.sync();
     let mut node = node.crash();
-    node.safety.doubt_disk(false);
-    node.safety.take_fence(node.now.wall);
+    node.safety.doubt_disk();
     for rival in many(|amount| alice(0, amount))
         .into_iter()
         .chain([alice(0, u64::MAX)])

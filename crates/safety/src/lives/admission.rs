@@ -1,4 +1,4 @@
-//! Taking on peers' reports, and counting them. Every count that lets a validator vote under lineups is made here.
+//! Taking on peers' reports, and counting them. Every count that lets a validator vote is made here.
 //!
 //! | Count | For | Needs |
 //! |---|---|---|
@@ -23,12 +23,20 @@
 //! `f` are impaired at that moment, one honest signer of each event is not. It reports the lock, and later lives inherit its floors.
 //! That is only a sketch, and the model has broken several drafts of it. So change these counts only with the model.
 
-use crate::{Adopted, ImpossibleLock, Instant, Now, Safety, reports_needed};
+use crate::{Adopted, ImpossibleLock, Instant, Now, Safety};
 use lantern_protocol::{
-    Life, Lineup, Position, Signed, Slot, ValidatorId,
+    Life, Lineup, Network, Position, Signed, Slot, ValidatorId,
     wire::{Claims, LifeReport, LifeStage, Request, Survey},
 };
 use std::collections::BTreeMap;
+
+/// `r`: how many peers must report before a validator that may have forgotten votes again.
+///
+/// Any two sets of so many share `f + 1` validators, and so does one with a quorum. That is `2f + 1` among `3f + 1`, and `2f + 2`
+/// at any other size. With fewer, two recoveries could each miss the other: see `journal/bugs/Z3602-five-validators.md`.
+pub fn reports_needed(network: &Network) -> usize {
+    (network.size() + network.faults()) / 2 + 1
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Admission {
@@ -248,7 +256,8 @@ impl Safety {
         self.lives.admission.paused_at
     }
 
-    pub(crate) fn awaits_denials(&self) -> bool {
+    /// Whether it has had a break, and too few peers have answered since.
+    pub fn awaits_denials(&self) -> bool {
         self.lives.admission.is_after_break
     }
 
@@ -299,7 +308,7 @@ impl Safety {
 
     /// Whether it must hold the feed of the sender of `report`, up to its position, before it can adopt that.
     pub fn takes_locks_of(&self, report: &LifeReport) -> bool {
-        (!self.is_admitted() || self.is_leaving_life_0()) && report.stage != LifeStage::Lost
+        !self.is_admitted() && report.stage != LifeStage::Lost
     }
 
     /// Takes on the page that answered `question`. We hold all of that peer's feed before `cursor`.
@@ -369,7 +378,6 @@ impl Safety {
                 self.admit_life(now, turn);
                 return true;
             }
-            Some(turn) if self.is_leaving_life_0() => self.end_leaving(now, turn),
             Some(turn) if turn < self.closed_turn() => {
                 self.lives.own.state.closed_turn = turn;
                 self.log_life();

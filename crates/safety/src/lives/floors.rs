@@ -45,7 +45,6 @@ impl Safety {
 
     /// Raises a floor to a verified `claim`, if that is higher. One for its own seat may [end its life](Self::is_superseded).
     pub fn raise_floor(&mut self, now: Instant, claim: &Signed<Life>) {
-        assert!(self.has_lineups());
         if !self.holds_seat(claim.signer, claim.statement.generation()) {
             return;
         }
@@ -62,17 +61,12 @@ impl Safety {
         floors.insert(claim.signer, Floor { claim, risen_at });
     }
 
-    /// Whether it may sign under `lineup`. Before version 2 there is only the zero one, which a fence can close.
+    /// Whether it may sign under `lineup`.
     pub fn check_lineup(&self, lineup: &Lineup) -> Result<(), RequestError> {
-        if !self.has_lineups() {
-            return lineup.is_zero().then_some(()).ok_or(RequestError::NotReady);
-        }
         if self.paused_at().is_some() {
             return Err(RequestError::NotReady);
         }
-        let named = lineup.life(self.me);
-        let names_us =
-            self.life() == Some(named) || (named == Life::ZERO && self.is_leaving_life_0());
+        let names_us = self.life() == Some(lineup.life(self.me));
         let passes = |(&seat, floor): (_, &Floor)| lineup.life(seat) >= floor.claim.statement;
         let is_in_office = lineup.committee() == self.committee().number();
         match is_in_office && names_us && self.lives.floors.0.iter().all(passes) {

@@ -18,7 +18,7 @@ fn hash_of(address: &str) -> u64 {
 }
 
 impl Mark {
-    /// The record that follows a founder's first mark, if the genesis has lineups. It makes the row at `address` the keeper of life 0.
+    /// The record that follows a founder's first mark. It makes the row at `address` the keeper of life 0.
     pub fn founding_keeper(&self, address: &str) -> Record {
         Record::Life(Box::new(LifeState {
             keeper: Keeper::Row(self.claim ^ hash_of(address)),
@@ -38,15 +38,19 @@ impl Safety {
         claim ^ self.lives.own.anchors_address
     }
 
-    /// Whether the network began under the older rules, so that other processes may have shared life 0.
-    pub(super) fn is_upgraded(&self) -> bool {
-        self.network.genesis().protocol() < Protocol::LINEUPS
+    /// Whether the store last ran in version 1 of the rules, or had yet to leave that life. Twins could share it unnoticed, so
+    /// nothing keeps it.
+    pub(super) fn may_share_life_0(&self) -> bool {
+        let state = &self.lives.own.state;
+        let began_in_version_1 = self.network.genesis().protocol() < Protocol::LINEUPS;
+        state.is_leaving || (state.keeper == Keeper::None && began_in_version_1)
     }
 
     /// No witness may vouch for this life again. Returns whether one could.
     pub(crate) fn lapse_witness(&mut self) -> bool {
         let keeper = self.lives.own.state.keeper;
-        let could = keeper == Keeper::Witness || (keeper == Keeper::None && !self.is_upgraded());
+        let could =
+            keeper == Keeper::Witness || (keeper == Keeper::None && !self.may_share_life_0());
         if could {
             self.lives.own.state.keeper = Keeper::Lapsed;
         }
@@ -78,7 +82,8 @@ impl Replay {
     /// the witness says that it `is_whole`.
     pub fn has_its_keeper(&self, is_whole: bool) -> bool {
         match self.safety.lives.own.state.keeper {
-            Keeper::None => is_whole && !self.safety.is_upgraded(),
+            _ if self.safety.may_share_life_0() => false,
+            Keeper::None => is_whole,
             keeper => keeper == self.safety.present_keeper(),
         }
     }

@@ -24,8 +24,13 @@ use std::ops::Range;
 const STEP: Range<u64> = 1..1 << 28;
 const JUMP: Range<u64> = 1 << 44..1 << 45;
 
-/// The feeds of life 0 are named by the times of its recoveries. Every later life is above those, until the year 2109.
+/// Version 1 of the rules named feeds by times, and its voters took names below this as they left it. Every new life is above those.
 pub(super) const FIRST_LIFE: u64 = 1 << 42;
+
+/// Whether `life` is such a name. Its process went on voting, and signs its positions in an incarnation of version 1.
+pub fn is_name(life: Life) -> bool {
+    life.generation() == 0 && life.number() < FIRST_LIFE
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Own {
@@ -151,7 +156,7 @@ impl Safety {
             // Even if its log has jumped: the original may have been admitted in that life since, and step from there too.
             self.must_jump();
         }
-        if is_new && self.is_upgraded() {
+        if self.may_share_life_0() {
             self.break_descent();
         }
         if self.admitted_life().generation() != self.generation || self.is_retired() {
@@ -163,17 +168,12 @@ impl Safety {
 
         let state = &self.lives.own.state;
         if !state.claimed.is_empty() || state.descent != Descent::Direct {
-            self.doubt_disk(false);
+            self.doubt_disk();
         }
         if is_new && self.is_admitted() {
             self.lives.own.state.keeper = self.present_keeper();
             self.log_life();
         }
-    }
-
-    /// Holds a `word` that was given to a log of version 1, which may be about to learn that version 2 is open.
-    pub fn keep_word(&mut self, word: Word) {
-        self.lives.own.word = word;
     }
 
     /// What [`Self::resume_life`] needs.
@@ -271,7 +271,7 @@ impl Safety {
 
     /// Logs a claim to a life above all that it knows of its seat. It makes none if the key has no life left, or no seat.
     pub fn claim_life(&mut self) {
-        assert!(self.has_lineups() && self.life().is_none());
+        assert!(self.life().is_none());
         let signed_in = self.position().incarnation.max(FIRST_LIFE);
         let signed_in = Life::try_from(signed_in).unwrap_or_default();
         let highest = self.latest_life().max(self.floor(self.me)).max(signed_in);

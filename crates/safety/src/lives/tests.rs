@@ -31,9 +31,9 @@ fn claiming(stage: LifeStage) -> Safety {
             .record(record, |_| None, &mut Permits::default())
             .unwrap();
     }
-    let mut safety = replay.finish(WallTime(1));
+    let mut safety = replay.finish();
     safety.lives.own.state.keeper = crate::record::Keeper::Witness;
-    safety.doubt_disk(false);
+    safety.doubt_disk();
     safety.judge_life(
         false,
         if stage == Vouched {

@@ -12,7 +12,7 @@ pub struct LifeState {
     pub(crate) keeper: Keeper,
     /// The rows that kept earlier lives.
     pub(crate) left_rows: Vec<u64>,
-    /// Whether it voted as version 2 opened, and has yet to take on what any other process signed in life 0.
+    /// Only 0.3.0 set this: it voted as version 2 opened, and had yet to take on what any other process signed in life 0.
     pub(crate) is_leaving: bool,
     /// The lives that this store has claimed since.
     pub(crate) claimed: Vec<Life>,

@@ -1,16 +1,16 @@
 //! What the log holds of a recovery. The files in `fuzz/golden/store-*` pin its bytes.
 
-use crate::{LogIndex, Record, WallTime};
+use crate::{LogIndex, WallTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::Position;
 
-/// The durable part of what decides whether a validator may vote, and on which batches.
+/// The durable part of what decides whether a validator may vote.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryState {
-    /// The time of its latest recovery or doubt, or zero. It tells this log's positions from those of a log that was lost.
+    /// Its latest claim, or zero. Version 1 of the rules put a time here. It tells this log's positions from those of a log that was lost.
     pub(crate) incarnation: WallTime,
-    /// It votes on no batch that was issued at or before this.
-    pub(crate) fence: WallTime,
+    /// Only version 1 of the rules used this.
+    fence: WallTime,
     pub(crate) loss: Loss,
     /// During an ordinary restart or a pause: where the log ended. A second crash must not move this, or the records of the
     /// restart itself could hide that the disk is old.
@@ -27,7 +27,7 @@ pub(crate) enum Loss {
     Possible,
     /// The store was empty, or was proved old.
     Certain,
-    /// An operator has given up the recovery. Until it joins, every start doubts the disk.
+    /// An operator gave up the recovery, as 0.2.0 allowed. A start takes that back, and is certainly lost.
     Accepted,
 }
 
@@ -66,27 +66,5 @@ impl RecoveryState {
     /// Makes the next recovery's incarnation follow this one, whatever the clock says.
     pub(crate) fn follow(&mut self, incarnation: WallTime) {
         self.incarnation = self.incarnation.max(incarnation);
-    }
-}
-
-impl Record {
-    /// Whether a log's operator has given up a recovery, and its validator has not joined since.
-    pub fn has_accepted_loss(mut latest_first: impl Iterator<Item = Self>) -> bool {
-        let latest = latest_first.find(|record| matches!(record, Self::Recovery(_)));
-        matches!(latest, Some(Self::Recovery(state)) if state.loss == Loss::Accepted)
-    }
-
-    /// The record by which an operator gives up a recovery, if the log ends in the middle of one. The validator then reports
-    /// and counts as if it had merely been through a reboot, though votes may be lost for good.
-    pub fn accepting_loss(mut latest_first: impl Iterator<Item = Self>) -> Option<Self> {
-        match latest_first.find(|record| matches!(record, Self::Recovery(_) | Self::Suspect))? {
-            Self::Recovery(state) if state.is_recovering() => Some(Self::Recovery(RecoveryState {
-                loss: Loss::Accepted,
-                // No position of this incarnation has been signed.
-                end_at_restart: Some(LogIndex(0)),
-                ..state
-            })),
-            _ => None,
-        }
     }
 }

@@ -1,73 +1,14 @@
-//! Step 3: asking a peer for its report, and taking on its locks.
-//!
-//! A report says nothing of what it answers. So each is adopted with its [`Question`], which names the peer, the fence and the
-//! page. Only adopting one page gives the question for the next.
+//! Taking on the locks in a peer's report.
 
-use super::{Fence, Stage, words::Kind};
-use crate::{Lock, Record, Row, Safety, WallTime};
+use crate::{Lock, Record, Row, Safety};
 use lantern_protocol::{
-    BASE_DEPTH, Position, Slot, ValidatorId,
-    wire::{Report, ReportedLock, Request, RequestError, Spell},
+    BASE_DEPTH, Position,
+    wire::{Report, ReportedLock},
 };
-
-/// What one peer is asked for. It is good until [`Safety::fence_to_request`] changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Question {
-    peer: ValidatorId,
-    fence: Option<Fence>,
-    /// The last slot of the page before.
-    after: Option<Slot>,
-    /// The spell that the peer had named before the first page was asked for.
-    spell: Option<Spell>,
-    /// With no fence: the peer must refuse if our key has asked it for one of this time or later.
-    successors_from: Option<WallTime>,
-}
-
-impl Question {
-    /// The fence that it asks for, if any.
-    pub fn fence(&self) -> Option<Fence> {
-        self.fence
-    }
-
-    /// The peer's spell. Unless the peer answers as a voter, its answer holds only while that lasts.
-    pub fn spell(&self) -> Option<Spell> {
-        self.spell
-    }
-
-    /// The same question, from the start.
-    pub fn first_page(self) -> Self {
-        Self {
-            after: None,
-            ..self
-        }
-    }
-
-    /// The same, but a peer that knows of a successor reports all the same, and so shows what we have signed.
-    pub fn for_proof(self) -> Self {
-        Self {
-            successors_from: None,
-            ..self
-        }
-    }
-
-    /// The message that asks it.
-    pub fn request(&self) -> Request {
-        let through = self.fence.map(Fence::time).or(self.successors_from);
-        let (through, after) = (through.map_or(0, |time| time.0), self.after);
-        match self.fence {
-            Some(Fence::InDoubt(_)) => Request::ReportInDoubt { through, after },
-            fence => Request::Report {
-                through,
-                fence: fence.is_some(),
-                after,
-            },
-        }
-    }
-}
 
 /// What came of one page of a peer's report.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Adopted<Q = Question> {
+pub struct Adopted<Q> {
     /// The locks that changed, as they now stand.
     pub changed: Vec<Lock>,
     /// What to ask next, unless this was the last page.
@@ -86,80 +27,6 @@ impl<Q> Default for Adopted<Q> {
 pub struct ImpossibleLock;
 
 impl Safety {
-    /// Asks `peer` for the first page of its report.
-    pub fn question(&self, peer: ValidatorId) -> Question {
-        assert!(peer != self.me, "a report comes from another validator");
-        let (fence, after) = (self.fence_to_request().map(Fence::OfVoters), None);
-        let spell = (self.recovery.stage.roll()).and_then(|roll| roll.words.spell(peer));
-        Question {
-            peer,
-            fence,
-            after,
-            spell,
-            successors_from: self.successors_from(),
-        }
-    }
-
-    /// The same, for a `peer` that doubts its disk. There is none unless we have fenced in a doubt of our own.
-    pub fn question_for_doubter(&self, peer: ValidatorId) -> Option<Question> {
-        let Stage::Doubting(doubt) = &self.recovery.stage else {
-            return None;
-        };
-        let fence = Some(Fence::InDoubt(doubt.fence?));
-        Some(Question {
-            fence,
-            ..self.question(peer)
-        })
-    }
-
-    /// Notes a peer's latest answer to `question`: a report, or a `refusal` that may say that it has forgotten its votes.
-    pub fn note_answer(&mut self, question: Question, refusal: Option<RequestError>) {
-        if let Some(roll) = self.recovery.stage.roll_mut() {
-            let Question { peer, spell, .. } = question;
-            match refusal {
-                Some(RequestError::NotKept) => roll.words.take(peer, spell, Kind::Excuse),
-                None | Some(RequestError::NotReady) => roll.words.withdraw_excuse(peer),
-                Some(_) => {}
-            }
-        }
-    }
-
-    /// Takes on the locks in the page that answered `question`. We hold all of that peer's feed before `cursor`.
-    pub fn adopt_report(
-        &mut self,
-        question: Question,
-        report: &Report,
-        cursor: Position,
-    ) -> Result<Adopted, ImpossibleLock> {
-        assert_eq!(
-            question.fence.map(Fence::time),
-            self.fence_to_request(),
-            "the report is for our present fence"
-        );
-
-        let mut adopted = Adopted::default();
-        if question.fence.is_none() {
-            assert!(cursor.has_reached(report.position), "it has caught up");
-        } else {
-            adopted.changed = self.adopt_page(report, cursor)?;
-            if let Some(last) = report.held.last().filter(|_| report.more) {
-                let after = Some(last.slot());
-                adopted.next_page = Some(Question { after, ..question });
-            }
-        }
-
-        if adopted.next_page.is_none()
-            && let Some(roll) = self.recovery.stage.roll_mut()
-        {
-            let is_voter = matches!(question.fence, Some(Fence::OfVoters(_)));
-            roll.add(question.peer, is_voter);
-            if !is_voter {
-                roll.words.take(question.peer, question.spell, Kind::Report);
-            }
-        }
-        Ok(adopted)
-    }
-
     /// Takes on the locks in one page, and returns those that changed. We hold all of its sender's feed before `cursor`.
     pub(crate) fn adopt_page(
         &mut self,

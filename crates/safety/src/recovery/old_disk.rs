@@ -4,28 +4,10 @@
 //! log cannot have signed that, the disk is old, and it recovers in full. That holds for an answer that comes after it has
 //! joined, too. And it asks again whenever a peer follows its log from beyond the end, as after a snapshot of its memory is resumed.
 
-use super::Loss;
-use crate::{Safety, WallTime};
-use lantern_protocol::{Position, Signed, Verify};
+use crate::Safety;
+use lantern_protocol::{Position, Signed};
 
 impl Safety {
-    /// Begins a recovery if `shown` is a position that we signed, and that this log cannot account for. Returns whether it
-    /// did. A peer passes these on unchecked, so this one signature is verified here.
-    ///
-    /// Only this, a successor or a rival stops a validator from voting. The caller must then drop all work that it began as a voter.
-    pub fn check_for_old_disk(&mut self, now: WallTime, shown: &Signed<Position>) -> bool {
-        let is_old = !self.may_have_signed(shown.statement)
-            && shown.signer == self.me
-            && shown.verify(&self.network).is_ok();
-        if is_old {
-            // The new incarnation must follow the one shown, whatever our clock says. Otherwise the same position could
-            // begin one recovery after another.
-            (self.recovery.state).follow(WallTime(shown.statement.incarnation));
-            self.begin_recovery(now, Loss::Certain);
-        }
-        is_old
-    }
-
     /// Whether [`Self::sign_end`] can have signed `position` on this log: before this start, or since joining.
     pub(crate) fn may_have_signed(&self, position: Position) -> bool {
         let end = self.paused_at().unwrap_or(self.synced_position());
@@ -48,7 +30,7 @@ impl Safety {
         }
     }
 
-    /// Signs the end of the durable log, for peers to keep and show to [`Self::check_for_old_disk`].
+    /// Signs the end of the durable log, for peers to keep and show to [`Self::meet_position`].
     ///
     /// It signs nothing until its joining is durable, and the end of any pause. Until then its disk may be old, and a position signed on that
     /// disk could replace, at its peers, the one that shows it.

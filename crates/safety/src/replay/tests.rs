@@ -5,10 +5,11 @@ fn accounts(node: &Node) -> Vec<Account> {
     rows.copied().collect()
 }
 
-/// A validator with one of everything that must last: a balance, a lock, a parked transfer and a fence.
+/// A validator with one of everything that must last: a balance, a lock, a parked transfer and a life.
 fn busy_node() -> Node {
     let mut node = Node::wiped().joined();
-    let signed = batch(node.now.wall, &[alice(0, 5), alice(1, 1), alice(2, FUNDS)]);
+    let mut signed = batch(node.now.wall, &[alice(0, 5), alice(1, 1), alice(2, FUNDS)]);
+    signed.lineup = node.lineup();
     let (_, accepted) = node
         .safety
         .vote(node.now, &signed, &mut node.hints)
@@ -37,7 +38,7 @@ fn assert_nothing_was_lost(before: &Node, mut after: Node) {
     assert_eq!(accounts(&after), accounts(before));
     assert_eq!(after.safety.ledger().transfers(), 1);
     assert_eq!(after.locked(ALICE), [alice(1, 1)]);
-    assert_eq!(after.safety.fence(), before.safety.fence());
+    assert_eq!(after.safety.floors(), before.safety.floors());
     assert_eq!(after.settle(&[bob(0, 1)]).woken.len(), 1);
 }
 

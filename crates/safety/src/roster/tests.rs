@@ -10,7 +10,7 @@ fn draft(port: u16) -> Roster {
     Roster {
         number: 1,
         previous: network.id(),
-        protocol: Protocol::THAWS,
+        protocol: Protocol::LINEUPS,
         descriptors: vec![moved.unwrap()],
     }
 }
@@ -33,8 +33,11 @@ impl Node {
     /// Every ballot that is due.
     fn ballots(&mut self, approved: Option<&Roster>) -> Vec<Ballot> {
         let next = || {
-            let pending = self.safety.sign_ballot(self.now.wall, approved)?;
-            Some(self.open(pending).statement)
+            let before = Vec::from_iter(self.safety.cast_ballots());
+            let opening = self.safety.sign_ballot(self.now.wall, approved);
+            let cast = (self.safety.cast_ballots()).find(|it| !before.contains(it));
+            self.sync();
+            opening.map(|it| self.open(it).statement).or(cast)
         };
         std::iter::from_fn(next).take(9).collect()
     }
@@ -62,7 +65,10 @@ fn it_backs_one_draft_in_a_turn_even_across_a_crash() {
 #[test]
 fn its_own_ballot_neither_leaves_nor_counts_before_it_is_durable() {
     let (mut node, a) = (Node::voting(), draft(1));
-    let pending = node.safety.sign_ballot(node.now.wall, Some(&a)).unwrap();
+    node.safety.sign_ballot(node.now.wall, Some(&a));
+    let (ballot, lineup) = (a.ballot(node.turn(), Step::Back), node.lineup());
+    let pending = node.safety.sign_ballot_under(ballot, &lineup).unwrap();
+    node.safety.begin_tally(ballot, &lineup);
     assert!(!node.safety.wal().is_durable(&pending));
     assert_eq!(node.safety.take_own_ballot(), None);
     node.sync();
@@ -120,7 +126,17 @@ fn it_commits_in_no_turn_that_it_has_left() {
 fn after_a_lost_disk_it_signs_in_no_turn_that_it_may_have_signed_in() {
     let (mut node, a) = (Node::wiped(), draft(1));
     assert_eq!(node.ballots(Some(&a)), []);
-    let mut node = node.joined();
+    for peer in 1..4 {
+        let (question, turn) = (node.question(peer).unwrap(), node.turn());
+        let report = LifeReport {
+            turn,
+            ..of_a_voter(&no_locks())
+        };
+        let adopted =
+            (node.safety).adopt_life_report(Instant::ZERO, question, &report, report.page.position);
+        adopted.unwrap();
+    }
+    assert!(node.safety.try_admit(node.now.steady));
     assert_eq!(node.ballots(Some(&a)), []);
     node.wait(TURN);
     assert_eq!(node.ballots(Some(&a)).len(), 1);

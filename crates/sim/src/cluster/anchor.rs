@@ -5,15 +5,11 @@ use super::{
     Action, Cluster, Party,
     host::{Host, Load, Loaded, Task},
 };
-use lantern_protocol::{
-    Digest, Millis, Protocol, Signed, ValidatorId,
-    time::WallTime,
-    wire::{self, Tenure},
-};
+use lantern_protocol::{Digest, Millis, ValidatorId};
 use lantern_validator_rules::{
     Anchoring, Continuity, Input, LogIndex, Record, Restore, RowVersions, Step, Testimony,
     anchor::{Displaced, Holder, Mark, Round, Row, Standing, Swap},
-    end_of_log, farewell, is_leaving_held, last_leaving, records_of_leaving, standing_at_enrolment,
+    end_of_log,
 };
 
 /// How long a process waits for an answer, and how long after a failure it asks again or is started again.
@@ -48,7 +44,7 @@ pub(super) enum Hold {
     /// It is stopped, or has no anchor.
     Nothing,
     Starting(Box<(Loaded, Anchoring)>),
-    /// It has given way to another process, or its key has left.
+    /// It has given way to another process.
     Yielded,
     Running {
         holder: Holder,
@@ -84,48 +80,33 @@ fn address(host: &Host) -> String {
 
 /// What a test can do with anchors.
 impl Cluster {
-    /// Gives a validator an anchor, as `lantern anchor enrol` does. If it was running, it is restarted.
+    /// Gives a validator an anchor. One that has yet to log a life is founded with it, as by `lantern init`. One that is running is restarted.
     pub fn anchor(&mut self, validator: ValidatorId) {
         let was_running = self.is_running(validator);
         if was_running {
             self.crash(validator);
         }
-        let entropy = self.dice.bytes();
-        let leaving = self.last_leaving(validator);
-        let has_lineups = self.founding.network.genesis().protocol() >= Protocol::LINEUPS;
-        let host = self.host_mut(validator);
-        host.enrolled_after = Some(leaving);
-        let end = end_of_log(host.disk.end(), host.disk.latest_first());
-        let standing = standing_at_enrolment(Row::Empty, end, host.testimony);
-        if standing == Standing::Old {
-            host.disk.append(&Record::Suspect);
-        }
-        let mark = match standing {
-            Standing::Whole => Mark::enrolling(entropy),
-            _ => Mark::enrolling_in_doubt(entropy),
-        };
-        host.disk.append(&Record::Anchor(mark));
-        let mut row = Row::Empty;
-        if standing == Standing::Whole {
-            row = Row::Held(mark.head_at(LogIndex(host.disk.end())), 0);
-            let has_lived = (host.disk.latest_first()).any(|it| matches!(it, Record::Life(_)));
-            if has_lineups && !has_lived {
-                host.disk.append(&mark.founding_keeper(&address(host)));
-            }
-            host.testimony = Testimony::Word(host.disk.end());
-        }
-        host.disk.sync(host.disk.end());
-
+        let mark = Mark::founding(self.dice.bytes());
         self.set_up_anchor(validator);
-        self.server(validator).row = row;
         let named = self.named_anchor(validator);
-        self.host_mut(validator).disk.anchors.extend(named);
+        let host = self.host_mut(validator);
+        host.disk.anchors.extend(named);
+        let end = end_of_log(host.disk.end(), host.disk.latest_first());
+        let has_lived = (host.disk.latest_first()).any(|it| matches!(it, Record::Life(_)));
+        if host.testimony.vouches_for(end) && !has_lived {
+            host.disk.append(&Record::Anchor(mark));
+            let row = Row::Held(mark.head_at(LogIndex(host.disk.end())), 0);
+            host.disk.append(&mark.founding_keeper(&address(host)));
+            host.disk.sync(host.disk.end());
+            host.testimony = Testimony::Word(host.disk.end());
+            self.server(validator).row = row;
+        }
         if was_running {
             self.start(validator);
         }
     }
 
-    /// Gives a validator an empty table, as `lantern anchor setup` does, and names that in its settings. Only lineups allow that.
+    /// Gives a validator an empty table, as `lantern anchor setup` does, and names that in its settings.
     pub fn set_up_anchor(&mut self, validator: ValidatorId) {
         let server = Server {
             row: Row::Empty,
@@ -164,90 +145,15 @@ impl Cluster {
         self.host_mut(validator).shuns_anchor = false;
     }
 
-    /// What each peer in reach would show a command of `validator`'s tenures.
-    fn holdings(&self, validator: ValidatorId) -> Vec<Vec<Tenure>> {
-        let peers = (self.validators()).filter(|&peer| peer != validator && self.is_running(peer));
-        Vec::from_iter(peers.map(|peer| {
-            let held = self.validator(peer).safety().tenures(validator).held;
-            let ours = held.iter().filter(|it| it.signer == validator);
-            ours.map(|it| it.statement).collect()
-        }))
-    }
-
-    fn last_leaving(&self, validator: ValidatorId) -> Millis {
-        let log = Vec::from_iter(self.disk(validator).latest_first());
-        last_leaving(
-            validator,
-            log.into_iter().rev(),
-            self.holdings(validator).concat(),
-        )
-        .max(self.host(validator).leaving)
-    }
-
-    /// Whether enough peers hold the last leaving for `lantern anchor enrol`. [`Self::anchor`] does not ask that.
-    pub fn may_enrol(&self, validator: ValidatorId) -> bool {
-        let network = &self.founding.network;
-        is_leaving_held(
-            network,
-            &self.holdings(validator),
-            self.last_leaving(validator),
-        )
-    }
-
     /// Whether a validator, or the one whose twin this is, has an anchor.
     pub fn is_anchored(&self, validator: Party) -> bool {
         let host = self.host(validator);
         self.anchors.contains_key(&host.id) && !host.shuns_anchor
     }
 
-    /// Gives a stopped process a key file and settings from before enrolment.
+    /// Gives a stopped process settings that name no anchor.
     pub fn forget_anchor(&mut self, validator: Party) {
         self.host_mut(validator).shuns_anchor = true;
-    }
-
-    /// Gives a stopped process a key file that does not say when it was enrolled, as an older build wrote it.
-    pub fn undate_key(&mut self, validator: Party) {
-        self.host_mut(validator).enrolled_after = None;
-    }
-
-    /// Stops a validator, and does as `lantern anchor leave --lost` does when no peer answers.
-    pub fn leave_anchor(&mut self, validator: Party) {
-        self.roll_back(validator, self.disk(validator).clone(), true);
-        self.forget_anchor(validator);
-        let host = self.host_mut(validator);
-        host.testimony = Testimony::Nothing;
-        host.leaving = host.leaving.max(host.enrolled_after.unwrap_or(0) + 1);
-        let now = WallTime(self.time(validator).wall);
-        let disk = &mut self.host_mut(validator).disk;
-        for record in records_of_leaving(now) {
-            disk.append(&record);
-        }
-        disk.sync(disk.end());
-    }
-
-    /// Likewise, when the peers that run answer. Returns what they were told.
-    pub fn say_farewell(&mut self, validator: ValidatorId) -> Tenure {
-        self.leave_anchor(validator);
-        let (at_least, now) = (
-            self.last_leaving(validator),
-            WallTime(self.time(validator).wall),
-        );
-        let told = farewell(&self.holdings(validator), at_least, now).expect("no later enrolment");
-        let key = &self.founding.keys[usize::from(validator)];
-        let signed = Signed::new(&self.founding.network, validator, key, told);
-        let peers = Vec::from_iter(self.validators().filter(|&peer| peer != validator));
-        self.tell(validator, peers, wire::Request::Tenure(signed));
-        self.run(1_000);
-        told
-    }
-
-    /// Stops a validator, and does as `lantern anchor enrol --alone` does once it is enrolled, with a clock that is so far `ahead`.
-    pub fn vouch_alone(&mut self, validator: Party, ahead: Millis) {
-        self.crash(validator);
-        let now = WallTime(self.time(validator).wall + ahead);
-        let disk = &mut self.host_mut(validator).disk;
-        disk.append(&Record::Alone(now));
-        disk.sync(disk.end());
     }
 
     pub(crate) fn has_anchors(&self) -> bool {
@@ -453,7 +359,7 @@ impl Cluster {
                 }
                 self.run_loaded(validator, starting.0, held.witness, held.start);
             }
-            Step::Yield | Step::Left => {
+            Step::Yield => {
                 host.hold = Hold::Yielded;
                 self.narrate(format_args!("validator {validator}: yields"));
                 self.reach("yielded_to_a_twin");

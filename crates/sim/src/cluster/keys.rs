@@ -50,6 +50,12 @@ impl Cluster {
         self.host(validator).generation
     }
 
+    /// Gives a machine a network folder with every roster that has opened, or with none.
+    pub fn set_folder(&mut self, validator: Party, has_rosters: bool) {
+        let rosters = has_rosters.then(|| self.founding.network.rosters());
+        self.host_mut(validator).saved_rosters = rosters;
+    }
+
     /// A new process's knowledge of the network: what is in its folder.
     pub(super) fn read_folder(&mut self, validator: Party) {
         let network = self.founding.network.at_genesis();

@@ -177,10 +177,8 @@ impl Cluster {
     pub fn started(self) -> Self {
         let mut cluster = self;
         // A founder that lost its first records with its witness would need a new life.
-        let has_joined = |it: &Self, id| {
-            it.is_voting(id)
-                && (!it.founding.has_lineups() || it.validator(id).safety().has_joined_durably())
-        };
+        let has_joined =
+            |it: &Self, id| it.is_voting(id) && it.validator(id).safety().has_joined_durably();
         cluster
             .validators()
             .for_each(|validator| cluster.start(validator));
@@ -215,6 +213,7 @@ impl Cluster {
         };
         for validator in cluster.validators() {
             cluster.add_machine(validator);
+            cluster.set_folder(validator, true);
         }
 
         // The party that a script asks from.
@@ -375,12 +374,12 @@ impl Cluster {
         }
     }
 
-    /// Tells of each running validator's stage, life and floors, on a network that has lineups.
+    /// Tells of each running validator's stage, life and floors.
     pub fn narrate_lives(&self) {
         for (party, state) in self.party_states.iter().enumerate() {
             let machine = state.host.as_ref().and_then(|host| host.machine.as_ref());
             let safety = machine.map(|machine| machine.validator().safety());
-            if let Some(safety) = safety.filter(|safety| safety.has_lineups()) {
+            if let Some(safety) = safety {
                 let floors = Vec::from_iter(self.validators().map(|it| safety.floor(it).number()));
                 let (stage, life) = (safety.life_stage(), safety.life().map(|it| it.number()));
                 self.narrate(format_args!(

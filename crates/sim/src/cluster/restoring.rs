@@ -53,7 +53,6 @@ fn summary(restore: Restore, now: Time) -> Vec<(&'static str, String)> {
         ("the feed", validator.feed_digest().to_string()),
         ("the status", format!("{:?}", validator.status())),
         ("the snapshot", format!("{:?}", validator.snapshot())),
-        ("the fence", format!("{:?}", safety.fence())),
         ("the floors", format!("{:?}", safety.floors())),
         ("the life", format!("{life:?}")),
         ("the rosters", format!("{:?}", safety.rosters().rank())),

@@ -28,7 +28,7 @@ impl Cluster {
         self.validator(validator).safety().rosters()
     }
 
-    /// A draft of the roster that `validator` would open next. It has the newest version, and moves validator 0 to `port`.
+    /// A draft of the roster that `validator` would open next. It moves validator 0 to `port`.
     pub fn draft(&self, validator: Party, port: u16) -> Roster {
         let (rosters, founding) = (self.rosters(validator), &self.founding);
         let endpoint = format!("simulated:{port}");
@@ -41,7 +41,7 @@ impl Cluster {
         Roster {
             number: rosters.number() + 1,
             previous: rosters.id(),
-            protocol: Protocol::THAWS.max(rosters.protocol()),
+            protocol: rosters.protocol(),
             descriptors: vec![moved.expect("the key is a validator's")],
         }
     }
@@ -135,7 +135,7 @@ impl Cluster {
         self.answer(liar, connection, &ReplyFrame { id: 0, reply });
     }
 
-    /// Under lineups, a validator's ballot in its own tally may leave only inside the proof.
+    /// A validator's ballot in its own tally may leave only inside the proof.
     pub(super) fn watch_own_ballot(&mut self, from: Party, proved: &ProvedRoster) {
         let signer = self.host(from).id;
         if let Some(own) = proved.signatures.iter().find(|it| it.signer == signer) {
@@ -155,11 +155,12 @@ impl Cluster {
 
     pub(super) fn watch_ballot(&mut self, from: Party, signed: &Signed<Ballot>) {
         let (signer, ballot) = (signed.signer, signed.statement);
-        if !self.is_watched(from) {
+        // The roster of a [switch](crate::Founding::switched_from) had opened before the run.
+        let draft = self.polling.drafts.get(&ballot.roster);
+        let Some(number) = draft.filter(|_| self.is_watched(from)).map(|it| it.number) else {
             return;
-        }
+        };
 
-        let number = self.polling.drafts[&ballot.roster].number;
         let is_rival = |(other, signers): (&Ballot, &BTreeSet<_>)| {
             (other.turn, other.step) == (ballot.turn, ballot.step)
                 && other.roster != ballot.roster

@@ -123,7 +123,6 @@ impl Cluster {
             generation: party_state.host.as_ref().map_or(0, |host| host.generation),
             connection,
             source,
-            version: lantern_protocol::wire::VERSIONS.reads,
         };
         for validator in to {
             let Some(to) = self.callee(from, validator) else {
@@ -148,13 +147,8 @@ impl Cluster {
     }
 
     pub(super) fn answer(&mut self, from: Party, connection: Connection, answer: &ReplyFrame) {
-        let page = match &answer.reply {
-            Reply::Report(report) => Some(&**report),
-            Reply::LifeReport(report) => Some(&report.page),
-            _ => None,
-        };
-        if let Some(report) = page {
-            self.wires.reported_locks += report
+        if let Reply::LifeReport(report) = &answer.reply {
+            self.wires.reported_locks += (report.page)
                 .held
                 .iter()
                 .map(|held| held.candidates().count())

@@ -82,11 +82,6 @@ impl Lie for Forges {
             }
             // Only into an empty report, which is then still sorted. A recovering validator that
             // believed it would lock the victim's slot to the theft.
-            Reply::Report(report) if report.held.is_empty() => {
-                report
-                    .held
-                    .extend(self.theft(mouth).map(ReportedLock::from));
-            }
             Reply::LifeReport(report) if report.page.held.is_empty() => {
                 (report.page.held).extend(self.theft(mouth).map(ReportedLock::from));
             }

@@ -57,7 +57,7 @@ pub enum Kind {
     LiesInReads,
     /// Lists phantom entries and false positions, and sends garbage or drips.
     LiesInFeeds,
-    /// Gives false reports, and asks for fences that it does not need.
+    /// Gives false reports.
     LiesInRecovery,
     /// Proposes false cuts, signs false states and serves false blobs.
     LiesInCheckpoints,
@@ -108,7 +108,6 @@ impl Kind {
             identity,
             dice,
             now: Time::default(),
-            has_lineups: false,
             said: VecDeque::new(),
         };
         match self {
@@ -172,8 +171,6 @@ struct Mouth {
     identity: Identity,
     dice: Dice,
     now: Time,
-    /// Whether the validator inside has opened version 2.
-    has_lineups: bool,
     said: VecDeque<Effect>,
 }
 
@@ -261,7 +258,6 @@ struct Liar {
 impl Machine for Liar {
     fn handle(&mut self, now: Time, input: Input) {
         self.mouth.now = now;
-        self.mouth.has_lineups = self.validator.safety().has_lineups();
         match &input {
             Input::Request(Caller { connection, .. }, ask) => {
                 self.lie

@@ -1,4 +1,4 @@
-//! Votes for all of every batch at once, whatever its locks, its fence or the balances. It also tells each
+//! Votes for all of every batch at once, whatever its locks, its floors or the balances. It also tells each
 //! peer that it signs that peer's state. This is the liar that a double spend, or a fork, needs.
 
 use super::{Lie, Mouth, To};

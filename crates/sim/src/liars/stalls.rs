@@ -20,7 +20,6 @@ impl Lie for Stalls {
             Request::Status
                 | Request::Follow { .. }
                 | Request::Fetch(_)
-                | Request::Report { .. }
                 | Request::Lodge(_)
                 | Request::LifeReport(..)
                 | Request::Blob(_)

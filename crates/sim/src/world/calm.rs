@@ -3,7 +3,7 @@
 use super::{Gateways, Plot, Readers, Scene, TIMEOUT, Wallets, plan::Role, successors};
 use crate::Party;
 use lantern_checker::Event;
-use lantern_protocol::{Millis, wire::LifeStage};
+use lantern_protocol::Millis;
 use lantern_validator_rules::reports_needed;
 use std::collections::BTreeMap;
 
@@ -65,10 +65,6 @@ impl Calm {
         let before = std::mem::replace(&mut self.recovering, recovering(scene));
         if self.recovering > before && !matches!(self.stage, Stage::Storm | Stage::Anchoring) {
             vouch_if_stuck(scene, self.stage == Stage::Truce);
-        }
-
-        if scene.upgrades && !matches!(self.stage, Stage::Storm | Stage::Anchoring) {
-            vouch_after_the_switch(scene, self.stage == Stage::Truce);
         }
 
         // Liars may draw several turns in a row, so a checkpoint gets longer.
@@ -148,7 +144,6 @@ impl Calm {
         plots: &[Plot],
     ) -> Option<&str> {
         let lacks = |transfers, &id| scene.cluster.validator(id).status().checkpoint < transfers;
-        let leaves = |&id| scene.cluster.validator(id).safety().is_leaving_life_0();
         match self.stage {
             Stage::Storm | Stage::Over => None,
             _ if !scene
@@ -174,11 +169,6 @@ impl Calm {
             Stage::Islands => None,
             Stage::Whole if !super::operators::have_converged(scene) => {
                 Some("Rosters: opening one")
-            }
-            Stage::Whole
-                if scene.plan.faulty.is_empty() && scene.plan.honest.iter().any(leaves) =>
-            {
-                Some("Rosters: leaving life 0")
             }
             Stage::Whole if !plots.iter().all(Plot::is_over) => {
                 Some("P6 Finishable: handing over a transfer")
@@ -239,9 +229,7 @@ fn vouch_if_stuck(scene: &mut Scene, is_truce: bool) {
     let recovering = recovering(scene);
     let faults = scene.cluster.founding.network.faults();
     let doubting = doubting(scene);
-    let has_lineups = scene.cluster.founding.has_lineups() || scene.upgrades;
-    let forgetful_faulty =
-        (scene.plan.faulty.values()).filter(|role| role.may_need_peers(has_lineups));
+    let forgetful_faulty = (scene.plan.faulty.values()).filter(|role| role.may_need_peers());
     let unhelpful = recovering + forgetful_faulty.count();
 
     // Doubters count each other only if everyone answers.
@@ -256,26 +244,6 @@ fn vouch_if_stuck(scene: &mut Scene, is_truce: bool) {
         doubting
             .into_iter()
             .for_each(|id| scene.cluster.vouch_for_disk(id));
-    }
-}
-
-/// Whoever was not voting as version 2 opened doubts, and needs the stronger word. Operators give it only if no count can do without.
-fn vouch_after_the_switch(scene: &mut Scene, is_truce: bool) {
-    let behaves = |(_, role): &(_, &Role)| is_truce && matches!(role, Role::Liar(_));
-    let mut helpful = scene.plan.honest.clone();
-    helpful.extend(scene.plan.faulty.iter().filter(behaves).map(|(&id, _)| id));
-    let cluster = &mut scene.cluster;
-    helpful.retain(|&id| cluster.is_running(id) && !cluster.is_amnesiac(id));
-
-    let voters = helpful.iter().filter(|&&id| cluster.is_voting(id)).count();
-    let network = &cluster.founding.network;
-    if helpful.len() < network.size() && voters < reports_needed(network) {
-        for id in helpful {
-            let safety = cluster.validator(id).safety();
-            if safety.has_lineups() && safety.life_stage() == LifeStage::Doubting {
-                cluster.vouch_for_key(id);
-            }
-        }
     }
 }
 

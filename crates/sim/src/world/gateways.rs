@@ -92,19 +92,6 @@ impl Gateways {
         }
     }
 
-    /// Each soon learns of the rosters that a validator has opened, as its driver would.
-    pub fn fetch_rosters(&mut self, scene: &mut Scene) {
-        if !scene.upgrades {
-            return;
-        }
-        for process in &mut self.0 {
-            let source = scene.dice.pick(&scene.plan.honest);
-            if scene.cluster.is_running(source) && scene.happens(400) {
-                process.gateway.follow(scene.cluster.rosters(source));
-            }
-        }
-    }
-
     pub fn handle(&mut self, scene: &Scene, gateway: usize, input: Input) {
         let process = &mut self.0[gateway];
         if process.cheat != Some(Cheat::Censors)

@@ -3,8 +3,7 @@
 //! In the calm the operators do as `lantern roster status` says, and the liars do not help. One more roster must then open.
 
 use super::Scene;
-use lantern_checker::Fault;
-use lantern_protocol::{Protocol, Roster, Step, ValidatorId};
+use lantern_protocol::{Roster, ValidatorId};
 
 /// The ports of the two rival drafts.
 const RIVALS: [u16; 2] = [1, 2];
@@ -25,15 +24,9 @@ pub fn beat(scene: &mut Scene) {
         if open >= goal {
             scene.roster_goal = Some(open + 1);
             scene.cluster.reach("opened_a_roster_in_a_storm");
-            if scene.upgrades && open == 1 {
-                note_who_waits(scene, &running);
-            }
         }
         quarrel(scene, foremost);
         lie(scene, &running);
-        if scene.upgrades && open == 0 {
-            reboot_if_final(scene, foremost);
-        }
     } else if scene.happens(200) {
         let bound = scene.cluster.rosters(foremost).next();
         let draft = bound.map_or_else(|| rival(scene, foremost, 0), |next| next.roster.clone());
@@ -43,35 +36,9 @@ pub fn beat(scene: &mut Scene) {
     }
 }
 
-/// Counts the rare moments at which version 2 has just opened.
-fn note_who_waits(scene: &mut Scene, running: &[ValidatorId]) {
-    let cluster = &mut scene.cluster;
-    if running.iter().any(|&id| cluster.is_amnesiac(id)) {
-        cluster.reach("switched_during_a_recovery");
-    }
-    if !running.iter().any(|&id| cluster.is_voting(id)) {
-        cluster.reach("switched_during_a_reboot_of_all");
-    }
-}
-
 fn rival(scene: &Scene, validator: ValidatorId, side: usize) -> Roster {
     let moves = || scene.cluster.draft(validator, RIVALS[side]);
-    let mut draft = super::successors::draft(scene, validator, side).unwrap_or_else(moves);
-    if scene.upgrades {
-        draft.protocol = Protocol::LINEUPS;
-    }
-    draft
-}
-
-/// The roster is final only for a moment before it opens, so chance would seldom bring a power cut then.
-fn reboot_if_final(scene: &mut Scene, foremost: ValidatorId) {
-    let next = scene.cluster.rosters(foremost).next();
-    if next.is_some_and(|it| it.step == Step::Commit) && scene.happens(200) {
-        for id in scene.plan.honest.clone() {
-            scene.take_down(id, Fault::Crash, 0);
-            scene.cluster.reboot(id);
-        }
-    }
+    super::successors::draft(scene, validator, side).unwrap_or_else(moves)
 }
 
 /// Now and then, many operators change their minds together.

@@ -35,8 +35,6 @@ pub struct Scene {
     pub to_read: Vec<usize>,
     /// Transfers that attackers want to hand to the ordinary gateways.
     pub to_submit: Vec<Vec<SignedTransfer>>,
-    /// Whether the drafts open version 2.
-    pub upgrades: bool,
     /// How many attackers keep validators from finishing each other's locks.
     pub kept_apart: usize,
     /// When each validator that is down starts again.
@@ -46,13 +44,7 @@ pub struct Scene {
 impl Scene {
     pub fn new(plan: Plan, options: Options) -> Self {
         let mut dice = plan.dice.clone();
-        let found = || Founding::new(plan.validators, &plan.balances, plan.parameters.clone());
-        let founding = match (options.fences, options.rosters) {
-            _ if options.upgrade => crate::under_fences(found),
-            (true, true) => found().without_thaws(),
-            (true, false) => crate::under_fences(found),
-            (false, _) => found(),
-        };
+        let founding = Founding::new(plan.validators, &plan.balances, plan.parameters.clone());
         let setup = Setup {
             genesis: encode(founding.network.genesis()),
             liars: plan.faulty.keys().copied().collect(),
@@ -101,8 +93,7 @@ impl Scene {
             dice,
             has_lanes: options.lanes,
             lists_gateways: options.listed,
-            roster_goal: (options.rosters || options.upgrade).then_some(1),
-            upgrades: options.upgrade,
+            roster_goal: options.rosters.then_some(1),
             kept_apart: 0,
             changes_keys: options.keys,
             checker,

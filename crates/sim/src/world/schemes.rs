@@ -130,7 +130,7 @@ fn across_crash(scene: &mut Scene, wallet: usize) -> Vec<Step> {
 }
 
 /// Holds a validator's vote while it loses its disk and recovers, seeing nothing. Then collects the rest of
-/// the old batch's votes, and a new vote for the rival. Only the fence or the floor stops this.
+/// the old batch's votes, and a new vote for the rival. Only the floor stops this.
 /// If the others have voted already, they would finish that lock long before they report it. So they may be kept apart.
 fn across_recovery(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     if scene.plan.forgetful.is_empty() {

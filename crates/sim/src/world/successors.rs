@@ -10,8 +10,7 @@ use lantern_protocol::{Roster, ValidatorId};
 /// One of two rival drafts for the roster that `validator` would open next, if any seat may change.
 pub fn draft(scene: &Scene, validator: ValidatorId, side: usize) -> Option<Roster> {
     let liars = scene.plan.faulty.iter();
-    let liars =
-        liars.filter(|(_, role)| matches!(role, Role::Liar(_)) && role.may_need_peers(true));
+    let liars = liars.filter(|(_, role)| matches!(role, Role::Liar(_)) && role.may_need_peers());
     let mut seats = Vec::from_iter(
         liars
             .map(|(seat, _)| seat)

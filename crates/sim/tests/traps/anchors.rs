@@ -8,7 +8,7 @@ use lantern_protocol::{
 use lantern_sim::Party;
 use lantern_validator_rules::{Restore, anchor::Row};
 
-/// Four anchored validators, which have run for long enough that no fence is near.
+/// Four anchored validators.
 pub(super) fn anchored() -> Cluster {
     let parameters = Parameters {
         checkpoint_turn_ms: 3_000,
@@ -75,7 +75,6 @@ fn standby(cluster: &mut Cluster) -> Party {
     standby
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn an_anchored_reboot_beside_a_dark_validator_votes_within_a_second() {
     let mut cluster = anchored();
@@ -85,7 +84,6 @@ fn an_anchored_reboot_beside_a_dark_validator_votes_within_a_second() {
     bob_pays(&mut cluster, HONEST);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_power_cut_at_any_step_of_a_round_begins_no_recovery() {
     let mut cluster = anchored();
@@ -106,7 +104,6 @@ fn a_power_cut_at_any_step_of_a_round_begins_no_recovery() {
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn an_anchored_reboot_after_pruning_is_an_ordinary_restart() {
     let mut cluster = anchored();
@@ -116,7 +113,6 @@ fn an_anchored_reboot_after_pruning_is_an_ordinary_restart() {
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn an_anchor_finds_an_old_disk_whose_witness_went_back_with_it() {
     let mut cluster = anchored();
@@ -133,7 +129,6 @@ fn an_anchor_finds_an_old_disk_whose_witness_went_back_with_it() {
     settles(&mut cluster, HONEST, SHOP, 100);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn an_anchor_finds_a_disk_that_lacks_just_one_record() {
     let mut cluster = anchored();
@@ -148,7 +143,6 @@ fn an_anchor_finds_a_disk_that_lacks_just_one_record() {
     assert!(cluster.run_until(20_000, |it| it.count(0, Event::Recovering) == 1));
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn an_anchor_finds_a_disk_that_is_as_long_and_has_another_lock() {
     let mut cluster = anchored();
@@ -174,7 +168,6 @@ fn an_anchor_finds_a_disk_that_is_as_long_and_has_another_lock() {
     assert_eq!(cluster.count(0, Event::Recovering), 1);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_resumed_snapshot_of_memory_gives_no_vote_and_then_recovers() {
     let mut cluster = anchored();
@@ -192,7 +185,6 @@ fn a_resumed_snapshot_of_memory_gives_no_vote_and_then_recovers() {
 }
 
 /// The standby never learns of the lock, and a vote for it needs no new record.
-#[apply(in_both_versions)]
 #[test]
 fn a_displaced_process_gives_no_vote_for_what_it_had_locked() {
     let mut cluster = anchored();
@@ -211,7 +203,6 @@ fn a_displaced_process_gives_no_vote_for_what_it_had_locked() {
     assert!(!votes_for(&mut cluster, 0, SHOP), "a second vote");
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_displaced_process_signs_no_read_barrier() {
     let mut cluster = anchored();
@@ -228,7 +219,6 @@ fn a_displaced_process_signs_no_read_barrier() {
     assert!(matches!(cluster.ask(1, peers), Some(Reply::ReadBarrier(_))));
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_second_process_with_a_live_validators_key_gives_way() {
     let mut cluster = anchored();
@@ -243,7 +233,6 @@ fn a_second_process_with_a_live_validators_key_gives_way() {
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_displaced_process_that_is_restarted_does_not_take_the_row_back() {
     let mut cluster = anchored();
@@ -254,7 +243,6 @@ fn a_displaced_process_that_is_restarted_does_not_take_the_row_back() {
     assert_eq!(cluster.count(standby, Event::Recovering), 1);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn no_vote_leaves_while_the_anchor_is_down_and_votes_resume_with_it() {
     let mut cluster = anchored();
@@ -267,7 +255,6 @@ fn no_vote_leaves_while_the_anchor_is_down_and_votes_resume_with_it() {
     assert_eq!(cluster.count(0, Event::Joined), 1);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn an_emptied_anchor_does_not_vouch_for_an_old_disk_even_after_a_crash() {
     let mut cluster = anchored();
@@ -290,7 +277,6 @@ fn an_emptied_anchor_does_not_vouch_for_an_old_disk_even_after_a_crash() {
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_network_outlives_all_its_anchors_being_emptied_or_restored() {
     let mut cluster = anchored();
@@ -305,7 +291,6 @@ fn a_network_outlives_all_its_anchors_being_emptied_or_restored() {
     assert_eq!(cluster.count(0, Event::Recovering), 0);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn the_witness_overrules_an_anchor_that_went_back_with_the_disk() {
     let mut cluster = anchored();
@@ -319,33 +304,23 @@ fn the_witness_overrules_an_anchor_that_went_back_with_the_disk() {
     assert_eq!(cluster.count(0, Event::Recovering), 1);
 }
 
-#[apply(in_version_1)]
-#[test]
-fn a_key_that_has_left_its_anchor_does_not_start_on_it() {
-    let mut cluster = anchored();
-    cluster.set_anchor_row(0, Row::Left);
-    assert!(cluster.run_until(5_000, |it| it.has_yielded(0)));
-    assert_eq!(cluster.anchor_row(0), Row::Left);
-}
-
-#[apply(in_version_1)]
 #[test]
 fn an_operators_word_ends_the_doubt_of_an_emptied_anchor_for_good() {
     let mut cluster = anchored();
     scatter(&mut cluster);
     cluster.set_anchor_row(0, Row::Empty);
     assert!(cluster.run_until(20_000, |it| it.is_doubting(0)));
-    cluster.vouch_for_disk(0);
-    cluster.run(1_000);
-
     cluster.heal();
     cluster.crash(LIAR);
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+
     reboot(&mut cluster, 0);
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
 }
 
 /// A copy that lacks a lock can take it, and so the holder's very log, before its round ends.
-#[apply(in_both_versions)]
 #[test]
 fn a_read_waits_for_a_lock_that_is_taken_before_its_round_ends() {
     let mut cluster = anchored();
@@ -366,9 +341,8 @@ fn a_read_waits_for_a_lock_that_is_taken_before_its_round_ends() {
     assert!(matches!(barrier, Some((_, Reply::ReadBarrier(_)))));
 }
 
-#[apply(in_version_1)]
 #[test]
-fn the_fence_of_a_claim_is_a_whole_quarantine_after_it() {
+fn a_start_that_claims_the_row_holds_it_for_a_whole_quarantine() {
     let mut cluster = anchored();
     let displaced = cluster.anchor_row(0).head();
     cluster.wipe(0);
@@ -403,21 +377,18 @@ fn wakes_after_a_takeover(is_row_restored: bool) -> bool {
     votes_for(&mut cluster, 0, RIVAL)
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_process_that_wakes_after_its_standby_has_died_gives_no_vote() {
     assert!(!wakes_after_a_takeover(false));
 }
 
 /// Bug Z302. No disk goes back, and only the row does.
-#[apply(in_both_versions)]
 #[test]
 fn a_restored_row_does_not_let_a_displaced_process_vote_again() {
     assert!(!wakes_after_a_takeover(true), "a second vote");
 }
 
 /// None of these logs anything.
-#[apply(in_both_versions)]
 #[test]
 fn every_kind_of_read_waits_for_the_anchor() {
     let mut cluster = anchored();
@@ -444,7 +415,6 @@ fn every_kind_of_read_waits_for_the_anchor() {
     }
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_recovery_gets_no_report_from_a_peer_whose_anchor_is_down() {
     let mut cluster = anchored();
@@ -457,7 +427,6 @@ fn a_recovery_gets_no_report_from_a_peer_whose_anchor_is_down() {
 }
 
 /// Bug Z462.
-#[apply(in_both_versions)]
 #[test]
 fn a_row_that_is_restored_again_and_again_is_not_taken_for_a_twins() {
     restore_again_and_again(|_| {});

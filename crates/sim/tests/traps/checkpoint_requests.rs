@@ -344,7 +344,6 @@ fn liars_that_answer_polls_and_withhold_votes_do_not_make_a_needed_request_wait(
 }
 
 /// Liars choose the transfer on which the roll is called. Whatever it is, every honest validator must answer.
-#[apply(in_both_versions)]
 #[test]
 fn liars_gain_no_extra_checkpoints_by_spoiling_the_roll_call() {
     for (sender, sequence, is_split) in [(ALICE, 0, true), (ALICE, 1 << 40, false), (2, 0, false)] {
@@ -356,12 +355,7 @@ fn liars_gain_no_extra_checkpoints_by_spoiling_the_roll_call() {
                 let amount = 1 + u64::from(voter) * u64::from(is_split);
                 let bait = cluster.batch(&[founding.transfer(sender, sequence, BOB, amount)]);
                 cluster.tell(liar, [voter], Request::Vote(bait));
-                let fence = Request::Report {
-                    through: cluster.time(voter).wall - founding.network.parameters().fence_age(),
-                    fence: true,
-                    after: None,
-                };
-                cluster.tell(liar, [voter], fence);
+                super::floors::claims_again(&mut cluster, liar, voter);
             }
             for liar in 7..10 {
                 cluster.tell(liar, 0..7, checkpoint_request(&cluster, liar));

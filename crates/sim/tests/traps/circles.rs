@@ -33,7 +33,6 @@ fn during_a_recovery(found: fn(Founding) -> Cluster, size: ValidatorId, strike: 
 }
 
 /// Bug A10.
-#[apply(in_both_versions)]
 #[test]
 fn a_restart_during_a_recovery_needs_no_more_peers_than_the_recovery_does() {
     for size in [5, 6, 8, 9] {
@@ -44,7 +43,6 @@ fn a_restart_during_a_recovery_needs_no_more_peers_than_the_recovery_does() {
     }
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn nor_does_an_anchored_restart_or_a_break_among_3f_plus_3() {
     for size in [6, 9] {
@@ -56,7 +54,6 @@ fn nor_does_an_anchored_restart_or_a_break_among_3f_plus_3() {
 }
 
 /// Bugs Z1300 and Z3602.
-#[apply(in_both_versions)]
 #[test]
 fn among_3f_plus_3_those_that_forget_together_wait_for_a_dark_one_only_below_2f_plus_2_voters() {
     let cases = [(6, 1, false), (9, 1, false), (9, 2, true)];
@@ -83,7 +80,6 @@ fn among_3f_plus_3_those_that_forget_together_wait_for_a_dark_one_only_below_2f_
 }
 
 /// Bug A10.
-#[apply(in_both_versions)]
 #[test]
 fn nor_does_a_break_among_3f_plus_2() {
     during_a_recovery(Cluster::anchored, 5, |cluster| {
@@ -113,7 +109,6 @@ fn a_replaced_process_and_a_doubter_of_four_need_nobody() {
     assert!(cluster.is_voting(0), "they wait for each other");
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_word_about_the_doubters_disk_ends_that_wait() {
     let mut cluster = a_dead_standby_beside_an_emptied_row();
@@ -123,7 +118,6 @@ fn a_word_about_the_doubters_disk_ends_that_wait() {
 }
 
 /// Bug O16.
-#[apply(in_both_versions)]
 #[test]
 fn a_word_before_a_copys_first_start_counts_unless_the_row_shows_it_to_be_old() {
     for is_old in [false, true] {
@@ -136,16 +130,12 @@ fn a_word_before_a_copys_first_start_counts_unless_the_row_shows_it_to_be_old() 
             cluster.roll_back_in_silence(0, backup);
         }
         cluster.copy_files(0);
-        match cluster.founding.has_lineups() {
-            true => cluster.vouch_for_key(0),
-            false => cluster.vouch_for_disk(0),
-        }
+        cluster.vouch_for_key(0);
         assert_eq!(cluster.run_until(60_000, |it| it.is_voting(0)), !is_old);
     }
 }
 
 /// Bug Z1064.
-#[apply(in_both_versions)]
 #[test]
 fn two_trusted_disks_whose_rows_are_emptied_beside_a_dark_validator_need_nobody() {
     let mut cluster = anchored();
@@ -160,7 +150,6 @@ fn two_trusted_disks_whose_rows_are_emptied_beside_a_dark_validator_need_nobody(
 }
 
 /// Bug A8.
-#[apply(in_both_versions)]
 #[test]
 fn a_restart_on_a_fast_clock_beside_a_dark_validator_needs_nobody() {
     for ahead in [6_000, 86_400_000] {
@@ -171,26 +160,4 @@ fn a_restart_on_a_fast_clock_beside_a_dark_validator_needs_nobody() {
         joins(&mut cluster, 0);
         bob_pays(&mut cluster, HONEST);
     }
-}
-
-/// Bug Z1401. Validator 0 has recovered since its backup, and accepts the loss while no peer is up.
-#[apply(in_version_1)]
-#[test]
-fn an_accepted_loss_is_not_undone_by_the_validators_own_past() {
-    let mut cluster = anchored();
-    let backups = Vec::from_iter(ALL.iter().map(|&id| cluster.disk(id).clone()));
-    cluster.wipe(0);
-    cluster.start(0);
-    joins(&mut cluster, 0);
-    cluster.run(1_000);
-    let later = cluster.disk(1).clone();
-    ALL.iter().for_each(|&id| cluster.crash(id));
-    for (id, backup) in (0..).zip(backups) {
-        cluster.roll_back(id, if id == 1 { later.clone() } else { backup }, true);
-        cluster.start(id);
-        cluster.run(15_000);
-        cluster.accept_loss(id);
-    }
-    ALL.iter().for_each(|&id| joins(&mut cluster, id));
-    bob_pays(&mut cluster, HONEST);
 }

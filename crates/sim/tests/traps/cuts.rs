@@ -174,58 +174,6 @@ fn half_a_gigabyte_of_old_entries_spoils_no_cut() {
     the_turn_succeeds(&mut cluster);
 }
 
-/// How many checkpoints are made in nine turns, if validator 2 hears nothing from its peers for the first 5 s of each.
-fn checkpoints_beside_a_laggard(is_fenced: bool) -> u64 {
-    let parameters = Parameters {
-        checkpoint_bytes: 6_000,
-        chunk_accounts: 2,
-        ..Default::default()
-    };
-    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0], parameters));
-    cluster.corrupt(LIAR, None);
-    cluster.crash(LIAR);
-
-    for step in 0..2_400 {
-        cluster.heal();
-        if !(5_000..29_000).contains(&(cluster.time(0).wall % TURN)) {
-            [0, 1]
-                .into_iter()
-                .for_each(|peer| cluster.cut_one_way(2, peer));
-        }
-
-        if step % 5 == 0 {
-            let next = cluster.account(0, BOB).next;
-            cluster.pay(cluster.founding.transfer(BOB, next, BOB, 1), HONEST);
-        }
-
-        if is_fenced {
-            let through =
-                cluster.time(LIAR).wall - cluster.founding.network.parameters().fence_age();
-            cluster.tell(
-                LIAR,
-                [2],
-                Request::Report {
-                    through,
-                    fence: true,
-                    after: None,
-                },
-            );
-        }
-        cluster.run(110);
-    }
-    cluster.count(0, Event::Checkpointed)
-}
-
-#[apply(in_both_versions)]
-#[test]
-fn a_liars_fences_spoil_no_cut() {
-    let [usual, fenced] = [false, true].map(checkpoints_beside_a_laggard);
-    assert!(
-        usual > 0 && fenced == usual,
-        "{usual} checkpoints without the liar's fences, and {fenced} with"
-    );
-}
-
 #[test]
 fn runs_that_wake_together_spoil_no_cut() {
     let (mut cluster, proposer) = before_a_turn(5_000);

@@ -4,12 +4,8 @@ use super::{
     reboots::{DAY, reboot, spends_again},
     *,
 };
-use lantern_protocol::{
-    Entry,
-    wire::{Reply, Request, RequestError, Spell},
-};
+use lantern_protocol::Entry;
 use lantern_sim::MemoryDisk;
-use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 use std::ops::Range;
 
 fn of_size(size: ValidatorId) -> Cluster {
@@ -43,7 +39,6 @@ fn bob_pays(cluster: &mut Cluster, voters: Range<ValidatorId>) {
 }
 
 /// Bug V1b.
-#[apply(in_both_versions)]
 #[test]
 fn a_reboot_of_thirteen_waits_for_the_last_one() {
     let mut cluster = of_size(13);
@@ -55,7 +50,6 @@ fn a_reboot_of_thirteen_waits_for_the_last_one() {
     bob_pays(&mut cluster, 1..13);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn an_anchored_reboot_of_all_needs_nobody_beside_f_dark() {
     for dark in [1, 4] {
@@ -69,7 +63,6 @@ fn an_anchored_reboot_of_all_needs_nobody_beside_f_dark() {
 }
 
 /// Bug V1b. Of thirteen, four lie. Validator 4 alone still has the lock, and is cut off.
-#[apply(in_both_versions)]
 #[test]
 fn f_old_disks_wait_for_the_one_voter_that_remembers() {
     let (mut cluster, liars) = (of_size(13), [9, 10, 11, 12]);
@@ -92,7 +85,6 @@ fn f_old_disks_wait_for_the_one_voter_that_remembers() {
 }
 
 /// Operators must vouch until `r` validators vote. The rest then need nobody.
-#[apply(in_both_versions)]
 #[test]
 fn a_mass_reboot_beside_more_dark_waits_until_operators_vouch() {
     for (size, dark, rebooted, vouched) in [(7, 1, 6, 5), (7, 1, 2, 1), (13, 2, 3, 1)] {
@@ -108,7 +100,6 @@ fn a_mass_reboot_beside_more_dark_waits_until_operators_vouch() {
     }
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_mass_reboot_that_waits_ends_by_itself_once_the_dark_one_returns() {
     let mut cluster = of_size(7);
@@ -121,13 +112,13 @@ fn a_mass_reboot_that_waits_ends_by_itself_once_the_dark_one_returns() {
 }
 
 /// A peer says that it doubts, and then never reports, as a liar might. No pause or step of a clock makes the others do without it.
-#[apply(in_version_1)]
 #[test]
 fn a_doubter_that_gives_no_report_holds_up_a_reboot_of_seven_whatever_their_clocks_do() {
     for (pause, step) in [(0, 0), (20_000, 0), (0, -10_000), (0, DAY)] {
         let mut cluster = of_size(7);
         (0..7).for_each(|id| reboot(&mut cluster, id));
-        cluster.run(6_000);
+        let has_claimed = |it: &Cluster| it.validator(0).safety().life().is_some();
+        assert!(cluster.run_until(6_000, has_claimed));
         cluster.crash(6);
         cluster.run(2_000);
         for id in 0..6 {
@@ -143,7 +134,6 @@ fn a_doubter_that_gives_no_report_holds_up_a_reboot_of_seven_whatever_their_cloc
 }
 
 /// Validator 1's word is not enough while it doubts, with validator 0 dark.
-#[apply(in_both_versions)]
 #[test]
 fn a_doubter_that_has_reported_is_asked_again_once_it_votes() {
     let mut cluster = of_size(7);
@@ -154,7 +144,6 @@ fn a_doubter_that_has_reported_is_asked_again_once_it_votes() {
     joins(&mut cluster, 2);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn one_lost_disk_does_not_hold_up_a_reboot_of_all() {
     let mut cluster = of_size(7);
@@ -165,7 +154,6 @@ fn one_lost_disk_does_not_hold_up_a_reboot_of_all() {
 }
 
 /// Every machine reboots, and two on old disks. Validator 2 has the lock, and is paused from just before anybody asks for it.
-#[apply(in_both_versions)]
 #[test]
 fn two_old_disks_wait_for_the_other_voter_however_late_it_reports() {
     for pause in [500, 5_000, 50_000] {
@@ -189,8 +177,9 @@ fn two_old_disks_wait_for_the_other_voter_however_late_it_reports() {
 }
 
 /// Two old disks among seven. Validator 2 is in their reach, and has the lock. It recovers needlessly, on its whole store.
-#[apply(in_version_1)]
+/// So over `f` seats have lost their memory at once, which is bug KN1.
 #[test]
+#[should_panic(expected = "one did not wait")]
 fn a_peer_that_recovers_on_a_whole_store_is_not_passed_over() {
     let mut cluster = of_size(7);
     cluster.run(30_000);
@@ -207,15 +196,14 @@ fn a_peer_that_recovers_on_a_whole_store_is_not_passed_over() {
     cluster.heal();
     none_joins(&mut cluster, 0..2);
 
-    // Its operator gives the recovery up, and it reports what it has.
-    cluster.accept_loss(2);
+    // Its operator takes the declaration back, and it reports what it has.
+    cluster.vouch_for_key(2);
     all_join(&mut cluster, 0..3);
     assert!(!spends_again(&mut cluster, &[0, 3, 4], &[5, 6]));
     settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
 }
 
 /// Among four, both honest voters of a payment forget it. One knows that, and so must not take the other's word.
-#[apply(in_both_versions)]
 #[test]
 fn a_recovery_never_counts_a_doubter() {
     let mut cluster = of_size(4);
@@ -229,26 +217,7 @@ fn a_recovery_never_counts_a_doubter() {
     none_joins(&mut cluster, 0..2);
 }
 
-/// The clock is a day fast for the first second after a boot. One liar keeps asking for a fence just behind it.
-#[apply(in_version_1)]
-#[test]
-fn a_liar_cannot_fence_a_doubter_into_the_future() {
-    let mut cluster = of_size(4);
-    cluster.run(30_000);
-    cluster.skew(0, DAY);
-    reboot(&mut cluster, 0);
-    for _ in 0..100 {
-        let (through, after) = (cluster.time(LIAR).wall + DAY as u64 - 10_000, None);
-        cluster.tell(LIAR, [0], Request::ReportInDoubt { through, after });
-        cluster.run(10);
-    }
-    cluster.skew(0, 0);
-    joins(&mut cluster, 0);
-    bob_pays(&mut cluster, 0..3);
-}
-
 /// Every peer is up and voting. The operator has set `trust_disk`, and later restores a backup.
-#[apply(in_both_versions)]
 #[test]
 fn a_trusted_disk_still_asks_the_voters_that_are_there() {
     let mut cluster = of_size(4);
@@ -263,14 +232,12 @@ fn a_trusted_disk_still_asks_the_voters_that_are_there() {
     reboot(&mut cluster, 0);
     joins(&mut cluster, 0);
 
-    // Its own fence must be past, or that would refuse the rival.
     scatter(&mut cluster);
     cluster.run(3_000);
     assert!(!spends_again(&mut cluster, &[0, 2], &[LIAR]));
 }
 
 /// K10 is a limit among `3f + 1` and `3f + 2`.
-#[apply(in_both_versions)]
 #[test]
 fn only_among_3f_plus_3_a_reboot_or_a_lost_disk_beside_f_dark_needs_nobody() {
     for (size, wipes) in [5, 6, 8, 9]
@@ -295,7 +262,6 @@ fn only_among_3f_plus_3_a_reboot_or_a_lost_disk_beside_f_dark_needs_nobody() {
 }
 
 /// With `n > 3f + 1`, `2f + 1` reporters hold just one honest voter, and do not end a recovery. One more does.
-#[apply(in_both_versions)]
 #[test]
 fn reports_from_r_voters_restore_a_vote_and_a_read() {
     for size in [5, 6, 8, 9] {
@@ -325,10 +291,9 @@ fn reports_from_r_voters_restore_a_vote_and_a_read() {
     }
 }
 
-/// Two of four lose their disks. Validator 2 has the lock of a withheld payment, which they get back once their operators speak.
-#[apply(in_version_1)]
+/// Two of four lose their disks. Validator 2 has the lock of a withheld payment.
 #[test]
-fn more_than_f_lost_disks_wait_until_their_operators_accept_the_loss() {
+fn more_than_f_lost_disks_wait_whatever_their_operators_say() {
     lose_two_disks(honest_cluster());
     lose_two_disks(anchored_cluster());
 }
@@ -368,14 +333,10 @@ fn lose_two_disks(mut cluster: Cluster) {
     }
     for id in 0..2 {
         none_joins(&mut cluster, 0..2);
-        cluster.accept_loss(id);
+        cluster.vouch_for_key(id);
     }
-    all_join(&mut cluster, 0..2);
+    none_joins(&mut cluster, 0..2);
     assert!(!spends_again(&mut cluster, &[0, 1], &[LIAR]));
-    assert_eq!(cluster.account(0, BOB).next, 1);
-    cluster.heal();
-    bob_pays(&mut cluster, 0..4);
-    settles(&mut cluster, ALL, SHOP, 100);
 }
 
 /// Reboots every machine on a clock that is a day fast, and sets the clocks after a `span`.
@@ -393,9 +354,8 @@ fn rebooted_on_fast_clocks(span: u64) -> Cluster {
 }
 
 /// Z281.
-#[apply(in_both_versions)]
 #[test]
-fn a_doubt_takes_its_fence_again_once_clocks_that_were_all_fast_are_set() {
+fn a_doubt_ends_once_clocks_that_were_all_fast_are_set() {
     bob_pays(&mut rebooted_on_fast_clocks(5_000), 0..4);
 }
 
@@ -408,50 +368,7 @@ fn validators_that_joined_on_clocks_that_were_all_fast_need_no_operator() {
     cluster.vote(0, &batch).unwrap();
 }
 
-/// They have promised each other a fence that is a day ahead, and only a recovery may take that back.
-#[apply(in_version_1)]
-#[test]
-fn validators_that_joined_on_clocks_that_were_all_fast_vote_again_after_recovering_in_turn() {
-    let mut cluster = rebooted_on_fast_clocks(10_000);
-    cluster.run(60_000);
-    let batch = cluster.batch(&[cluster.founding.transfer(BOB, 0, BOB, 1)]);
-    assert_eq!(cluster.vote(0, &batch).err(), Some(RequestError::Fenced));
-    for id in 0..4 {
-        let whole = cluster.disk(id).clone();
-        cluster.roll_back(id, whole, true);
-        cluster.start(id);
-        joins(&mut cluster, id);
-    }
-    bob_pays(&mut cluster, 0..4);
-}
-
-/// Bug Z300. Validator 2 still has its disk, and the lock. It is out of reach for a minute.
-#[apply(in_version_1)]
-#[test]
-fn trust_disk_does_not_vouch_for_a_disk_whose_loss_was_accepted() {
-    let mut cluster = of_size(4);
-    cluster.run(30_000);
-    pays_in_secret(&mut cluster, &[0, 2], &[LIAR]);
-    for id in 0..2 {
-        cluster.trust_disk(id);
-        cluster.wipe(id);
-        cluster.start(id);
-        cluster.mend(id, LIAR);
-    }
-    cluster.mend(0, 1);
-    none_joins(&mut cluster, 0..2);
-    (0..2).for_each(|id| cluster.accept_loss(id));
-    cluster.run(60_000);
-    let is_spent_twice = spends_again(&mut cluster, &[0, 1], &[LIAR]);
-    assert!(!is_spent_twice, "money was spent twice");
-
-    cluster.heal();
-    all_join(&mut cluster, 0..2);
-    settles(&mut cluster, ALL, SHOP, 100);
-}
-
 /// Nobody is missing, but those in doubt have only `2f` peers that can report.
-#[apply(in_both_versions)]
 #[test]
 fn a_reboot_of_all_beside_f_lost_disks_waits_until_operators_vouch() {
     for (size, lost) in [(4, 1), (7, 2)] {
@@ -463,31 +380,6 @@ fn a_reboot_of_all_beside_f_lost_disks_waits_until_operators_vouch() {
         all_join(&mut cluster, 0..size);
         bob_pays(&mut cluster, 0..size);
     }
-}
-
-/// The backup was taken just after the operator's word, and the vote came later.
-#[apply(in_version_1)]
-#[test]
-fn an_old_disk_that_holds_an_accepted_loss_still_asks_its_peers() {
-    let mut cluster = of_size(4);
-    cluster.isolate(0);
-    cluster.wipe(0);
-    cluster.start(0);
-    cluster.run(10_000);
-    cluster.accept_loss(0);
-    let backup = cluster.disk(0).clone();
-    cluster.heal();
-    joins(&mut cluster, 0);
-    cluster.run(30_000);
-
-    pays_in_secret(&mut cluster, &[0, 1], &[LIAR]);
-    cluster.roll_back_in_silence(0, backup);
-    reboot(&mut cluster, 0);
-    [2, LIAR].into_iter().for_each(|peer| cluster.mend(0, peer));
-    none_joins(&mut cluster, 0..1);
-    cluster.mend(0, 1);
-    joins(&mut cluster, 0);
-    assert!(!spends_again(&mut cluster, &[0, 2], &[LIAR]));
 }
 
 /// Three of seven forget a payment, and never more than two at a time. Validator 0 doubts an old disk all the while.
@@ -535,21 +427,18 @@ fn forget_in_turn(hears_of_the_loss: bool) -> bool {
     spends_again(&mut cluster, &[0, 3, 4], &[5, 6])
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_doubter_waits_for_a_peer_that_is_cut_off_after_recovering() {
     assert!(!forget_in_turn(false));
 }
 
 /// Bug Z301.
-#[apply(in_both_versions)]
 #[test]
 fn a_doubter_does_not_excuse_a_peer_for_a_loss_that_it_has_since_recovered_from() {
     assert!(!forget_in_turn(true), "money was spent twice");
 }
 
 /// Validator 1 then gets the lock back from validator 2, which loses its disk again, and gives the same excuse as at first.
-#[apply(in_both_versions)]
 #[test]
 fn a_second_loss_does_not_confirm_the_excuse_for_the_first() {
     let mut cluster = forgotten_in_turn(true);
@@ -568,31 +457,23 @@ fn a_second_loss_does_not_confirm_the_excuse_for_the_first() {
     all_join(&mut cluster, 0..3);
 }
 
-/// Validator 0 boots on an old disk, and its `peers` take its tenure. It then loses validator 1, which has yet to report.
-/// From here on only the count of reports holds it back, unless it hears of a new tenure.
-fn lodges_its_tenure(cluster: &mut Cluster, backup: MemoryDisk, peers: &[ValidatorId]) {
+/// Validator 0 boots on an old disk, and hears from its `peers`. It then loses validator 1, which has yet to report.
+fn loses_a_reporter(cluster: &mut Cluster, backup: MemoryDisk, peers: &[ValidatorId]) {
     cluster.roll_back_in_silence(0, backup);
     reboot(cluster, 0);
     peers.iter().for_each(|&peer| cluster.mend(0, peer));
-    assert!(cluster.run_until(60_000, |cluster| {
-        cluster.is_doubting(0) && {
-            let safety = cluster.validator(0).safety();
-            safety.doubt_fence().is_some() && safety.is_tenure_lodged()
-        }
-    }));
-    assert_eq!(cluster.validator(0).safety().peers_reported(), 0);
+    assert!(cluster.run_until(60_000, |it| it.validator(0).safety().life().is_some()));
     cluster.cut(0, 1);
 }
 
-/// U55. Validator 1 reaches too few peers to sign a new tenure.
-#[apply(in_version_1)]
+/// U55.
 #[test]
-fn an_excuse_is_no_report_though_the_tenure_is_lodged() {
+fn a_lost_peers_answer_is_no_report() {
     let mut cluster = of_size(4);
     cluster.run(30_000);
     let backup = cluster.disk(0).clone();
     pays_in_secret(&mut cluster, &[0, 1], &[LIAR]);
-    lodges_its_tenure(&mut cluster, backup, &[1, 2, LIAR]);
+    loses_a_reporter(&mut cluster, backup, &[1, 2, LIAR]);
 
     cluster.wipe(1);
     cluster.start(1);
@@ -600,16 +481,15 @@ fn an_excuse_is_no_report_though_the_tenure_is_lodged() {
     cluster.run(60_000);
     let is_spent_twice = spends_again(&mut cluster, &[0, 2], &[LIAR]);
     assert!(!is_spent_twice, "money was spent twice");
-    assert!(cluster.validator(0).safety().is_tenure_lodged());
 }
 
-/// U55. Never more than two have forgotten at once. Validator 1 reaches too few peers to sign a new tenure.
+/// U55. Never more than two have forgotten at once.
 fn doubts_despite_a_stale_report() -> (Cluster, Entry) {
     let mut cluster = of_size(7);
     cluster.run(30_000);
     let [first, third] = [0, 2].map(|id| cluster.disk(id).clone());
     let withheld = pays_in_secret(&mut cluster, &[0, 1, 2], &[5, 6]);
-    lodges_its_tenure(&mut cluster, first, &[1, 3, 4, 5, 6]);
+    loses_a_reporter(&mut cluster, first, &[1, 3, 4, 5, 6]);
     cluster.roll_back_in_silence(2, third);
     reboot(&mut cluster, 2);
     (3..7).for_each(|peer| cluster.mend(2, peer));
@@ -623,7 +503,6 @@ fn doubts_despite_a_stale_report() -> (Cluster, Entry) {
 }
 
 /// Only the doubter is shown the rival, so the locks are not split.
-#[apply(in_version_1)]
 #[test]
 fn after_a_stale_report_the_hidden_payment_settles_unaided() {
     let (mut cluster, _) = doubts_despite_a_stale_report();
@@ -634,13 +513,11 @@ fn after_a_stale_report_the_hidden_payment_settles_unaided() {
     settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
 }
 
-#[apply(in_version_1)]
 #[test]
-fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
+fn a_stale_report_ends_no_doubt() {
     let (mut cluster, withheld) = doubts_despite_a_stale_report();
     let is_spent_twice = spends_again(&mut cluster, &[0, 3, 4], &[5, 6]);
     assert!(!is_spent_twice, "money was spent twice");
-    assert!(cluster.validator(0).safety().is_tenure_lodged());
 
     // Validator 2 doubts again, and cannot report until it has been told the time.
     reboot(&mut cluster, 2);
@@ -653,7 +530,7 @@ fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
     all_join(&mut cluster, 0..3);
     assert!(!spends_again(&mut cluster, &[0, 3, 4], &[5, 6]));
 
-    // Alice has split the locks three to four, so only her certificate can settle the slot.
+    // Alice has split the locks, so only her certificate can settle the slot.
     let [alice, shop] = [ALICE, SHOP].map(|wallet| cluster.founding.address(wallet));
     let keeps_it = |id: &ValidatorId| {
         cluster.validator(*id).look(&alice).locks[0]
@@ -661,57 +538,12 @@ fn a_stale_report_ends_no_doubt_though_the_tenure_is_lodged() {
             .recipient
             == shop
     };
-    assert_eq!(Vec::from_iter((0..7).filter(keeps_it)), [0, 1, 2]);
+    assert_eq!(Vec::from_iter((0..7).filter(keeps_it)), [0, 2]);
     cluster.deliver(0, withheld).unwrap();
     settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
 }
 
-/// Makes up an answer from the request's id, whenever it is asked for its spell.
-struct HidesSpell(Box<dyn Machine>, fn(u64) -> Reply);
-
-impl Machine for HidesSpell {
-    fn handle(&mut self, now: Time, input: Input) {
-        self.0.handle(now, input);
-    }
-
-    fn poll(&mut self) -> Option<Effect> {
-        let mut effect = self.0.poll()?;
-        if let Effect::Reply(_, answer) = &mut effect
-            && matches!(answer.reply, Reply::Spell(_))
-        {
-            answer.reply = self.1(answer.id);
-        }
-        Some(effect)
-    }
-
-    fn validator(&self) -> &Validator {
-        self.0.validator()
-    }
-}
-
-/// Validator 0 names a new spell each time, or none, as an older build does. It lacks two peers, so its own doubt lasts.
-#[apply(in_version_1)]
-#[test]
-fn a_peer_with_no_steady_spell_is_missing_until_it_has_one() {
-    let answers: [fn(u64) -> Reply; 2] = [
-        |id| Reply::Spell(Spell(id)),
-        |_| Reply::Rejected(RequestError::NotKept),
-    ];
-    for answer in answers {
-        let mut cluster = of_size(13);
-        (1..3).for_each(|peer| cluster.cut(0, peer));
-        (0..13).for_each(|id| reboot(&mut cluster, id));
-        assert!(cluster.run_until(60_000, |cluster| cluster.is_doubting(0)));
-        cluster.wrap(0, |inner| Box::new(HidesSpell(inner, answer)));
-        none_joins(&mut cluster, 1..13);
-        reboot(&mut cluster, 0);
-        all_join(&mut cluster, 1..13);
-        bob_pays(&mut cluster, 1..13);
-    }
-}
-
-/// U55. Both honest voters have forgotten, and everyone answers. So the count of tenures does not hold the recovery back.
-#[apply(in_both_versions)]
+/// U55. Both honest voters have forgotten, and everyone answers.
 #[test]
 fn a_recovery_takes_no_report_from_an_old_disk_though_nobody_is_missing() {
     let mut cluster = of_size(4);

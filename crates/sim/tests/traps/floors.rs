@@ -6,7 +6,7 @@ use super::{
     *,
 };
 use lantern_protocol::{
-    Life, Lineup, Step,
+    Lineup, Step,
     wire::{Claims, Reply, Request, RequestError},
 };
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
@@ -19,39 +19,14 @@ fn lodge(cluster: &mut Cluster, to: ValidatorId, seat: ValidatorId, number: u64)
     cluster.tell(LIAR, [to], Request::Lodge(Claims(vec![claim])));
 }
 
+/// The liar claims a life above all its earlier ones.
+pub(super) fn claims_again(cluster: &mut Cluster, liar: ValidatorId, to: ValidatorId) {
+    let claim = cluster.founding.claim(liar, 1 + cluster.now());
+    cluster.tell(liar, [to], Request::Lodge(Claims(vec![claim])));
+}
+
 fn floor(cluster: &Cluster, at: ValidatorId, seat: ValidatorId) -> u64 {
     cluster.validator(at).safety().floor(seat).number()
-}
-
-#[apply(in_version_1)]
-#[test]
-fn before_version_2_no_claim_is_taken_and_no_lineup_is_signed_under() {
-    let mut cluster = cluster();
-    lodge(&mut cluster, 0, LIAR, 5);
-    cluster.run(2 * GRACE);
-    assert_eq!(floor(&cluster, 0, LIAR), 0);
-    let lineup = Lineup::new(0, [0, 0, 0, 5].map(|it| Life::new(0, it).unwrap()));
-    let batch = cluster.batch_under(lineup, &[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
-    assert_eq!(cluster.vote(0, &batch), Err(RequestError::NotReady));
-}
-
-#[test]
-fn in_version_2_no_fence_is_raised() {
-    let mut cluster = with_the_liar(of_four());
-    let through = cluster.time(0).wall;
-    cluster.run(10_000);
-    let (fence, after) = (true, None);
-    cluster.tell(
-        LIAR,
-        [0],
-        Request::Report {
-            through,
-            fence,
-            after,
-        },
-    );
-    cluster.run(100);
-    assert_eq!(cluster.validator(0).fence(), 0);
 }
 
 #[test]

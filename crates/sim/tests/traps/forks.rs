@@ -2,31 +2,32 @@
 
 use super::*;
 use lantern_protocol::wire::{Reply, Request};
+use lantern_validator_rules::Record;
 
-/// All four accept the loss of a long history. Alice then pays the shop, which is pruned below a checkpoint.
+/// All four give up a long history, as 0.2.0 let them. Alice then pays the shop, which is pruned below a checkpoint.
 /// At last `returning` are given a backup from before the loss, whose checkpoint has more transfers.
 fn old_stores_return(returning: &[ValidatorId]) -> Cluster {
     let mut cluster = honest_cluster();
     prune(&mut cluster, ALL, 12);
     let backups = Vec::from_iter(returning.iter().map(|&id| (id, cluster.disk(id).clone())));
-    ALL.iter().for_each(|&id| cluster.wipe(id));
+    (ALL.iter()).for_each(|&id| cluster.forge_store(id, &[Record::Founded]));
+    // Their positions went on above those of the old history.
+    ALL.iter().for_each(|&id| cluster.reboot(id));
     ALL.iter().for_each(|&id| cluster.start(id));
-    cluster.run(10_000);
-    ALL.iter().for_each(|&id| cluster.accept_loss(id));
     ALL.iter().for_each(|&id| joins(&mut cluster, id));
     cluster.run(10_000);
 
     cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 100), ALL);
     prune(&mut cluster, ALL, 2);
     for (id, backup) in backups {
-        cluster.roll_back(id, backup, true);
+        cluster.roll_back_in_silence(id, backup);
+        cluster.reboot(id);
         cluster.start(id);
         cluster.run(60_000);
     }
     cluster
 }
 
-#[apply(in_version_1)]
 #[test]
 fn a_store_from_before_an_accepted_loss_reverses_no_later_payment() {
     let mut cluster = old_stores_return(&[3]);
@@ -45,7 +46,6 @@ fn a_store_from_before_an_accepted_loss_reverses_no_later_payment() {
     assert_eq!(cluster.account(3, SHOP).balance, 100);
 }
 
-#[apply(in_version_1)]
 #[test]
 fn nor_do_more_than_f_such_stores() {
     let cluster = old_stores_return(&[2, 3]);
@@ -56,7 +56,6 @@ fn nor_do_more_than_f_such_stores() {
 }
 
 /// This much of Z2141 is open.
-#[apply(in_version_1)]
 #[test]
 #[should_panic(expected = "it answers from the history that was given up")]
 fn a_store_from_before_an_accepted_loss_catches_up_before_it_answers() {

@@ -1,24 +1,26 @@
-//! Adding, moving and dropping an anchor under lineups. Validator 3 lies only by what the test signs for it.
+//! Adding, moving and dropping an anchor. Validator 3 lies only by what the test signs for it.
 
 use super::{
     anchors::{bob_pays, votes_for},
     lives::{life, of_four, recovers},
     reboots::{reboot, spends_again},
     second_reading::{joins_unheard, pays_the_rival, pays_the_shop},
-    switching::{all_vote_in_version_2, approve, upgraded},
+    switched::switched,
     *,
 };
 use lantern_protocol::Life;
 use lantern_sim::Conditions;
 use lantern_validator_rules::anchor::Row;
 
-/// Anchored networks in which validator 0 is a founder, has taken a life, or voted as version 2 opened.
+/// Anchored networks in which validator 0 is a founder, has taken a life, or began in version 1.
 fn anchored_networks() -> [Cluster; 3] {
     let mut networks = [(); 2].map(|()| Cluster::anchored(founding_of_four()));
     recovers(&mut networks[1], 0);
-    let mut switched = upgraded(true);
-    approve(&mut switched);
-    all_vote_in_version_2(&mut switched);
+    let mut switched = switched();
+    for &id in ALL {
+        switched.anchor(id);
+        joins(&mut switched, id);
+    }
     let [founded, recovered] = networks;
     [founded, recovered, switched].map(|mut cluster| {
         cluster.run(15_000);
@@ -55,7 +57,7 @@ fn a_validator_that_drops_its_anchor_takes_a_new_life() {
 }
 
 #[test]
-fn so_does_one_that_is_enrolled_in_another_anchor() {
+fn so_does_one_that_is_given_another_anchor() {
     a_clone_from_before(|cluster| cluster.anchor(0));
 }
 
@@ -192,18 +194,6 @@ fn a_standby_with_the_settings_of_a_former_anchor_voids_the_validator_it_replace
     assert!(votes_for(&mut cluster, 0, RIVAL), "it has noticed nothing");
     let is_paid = spends_again(&mut cluster, &[0, 2], &[LIAR]);
     assert!(!is_paid, "money was spent twice");
-}
-
-/// Its row shows it whole. But a successor may have run without that row, and no tenure would now say so.
-#[test]
-fn a_store_that_was_not_voting_at_the_switch_takes_a_new_life() {
-    let mut cluster = upgraded(true);
-    cluster.crash(0);
-    approve(&mut cluster);
-    cluster.run(20_000);
-    cluster.start(0);
-    all_vote_in_version_2(&mut cluster);
-    assert!(life(&cluster, 0).number() > 1 << 44, "it has jumped");
 }
 
 /// Validators that are founded with anchors, and have never started.

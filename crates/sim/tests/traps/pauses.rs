@@ -238,7 +238,7 @@ fn a_question_that_is_lost_after_a_pause_is_soon_asked_again() {
     cluster.pause(0, 60_000);
     cluster.isolate(0);
     cluster.run(60_020);
-    let has_denials = |it: &Cluster| !it.validator(0).safety().is_calling_roll();
+    let has_denials = |it: &Cluster| !it.validator(0).safety().awaits_denials();
     assert!(!has_denials(&cluster));
     cluster.heal();
     assert!(cluster.run_until(150, has_denials));

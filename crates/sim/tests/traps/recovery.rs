@@ -1,12 +1,8 @@
 //! Old and lost disks.
 
 use super::*;
-use lantern_protocol::{
-    Occasion,
-    wire::{Reply, Request, RequestError, VoteRefusal},
-};
+use lantern_protocol::wire::{Reply, Request, RequestError, VoteRefusal};
 
-#[apply(in_both_versions)]
 #[test]
 fn a_forgotten_vote_can_never_join_a_certificate() {
     let mut cluster = honest_cluster();
@@ -25,7 +21,6 @@ fn a_forgotten_vote_can_never_join_a_certificate() {
     cluster.pay(cluster.founding.transfer(ALICE, 0, RIVAL, 100), ALL);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_forgotten_vote_that_is_in_a_certificate_still_binds() {
     let mut cluster = honest_cluster();
@@ -51,7 +46,6 @@ fn a_forgotten_vote_that_is_in_a_certificate_still_binds() {
     settles(&mut cluster, ALL, SHOP, 100);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn recovery_needs_a_quorum_of_others_and_resumes_after_a_crash() {
     let mut cluster = honest_cluster();
@@ -76,41 +70,14 @@ fn recovery_needs_a_quorum_of_others_and_resumes_after_a_crash() {
     joins(&mut cluster, 0);
 }
 
-#[apply(in_version_1)]
 #[test]
-fn a_liars_fence_stops_no_live_batch() {
-    let mut cluster = cluster();
-    cluster.skew(cluster.client(), -2_000);
-    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
-    for _ in 0..10 {
-        for age in [0, 5_000] {
-            let through = cluster.time(LIAR).wall - age;
-            cluster.tell(
-                LIAR,
-                [0],
-                Request::Report {
-                    through,
-                    fence: true,
-                    after: None,
-                },
-            );
-            cluster.run(110);
-        }
-    }
-    assert!(cluster.count(0, Event::Fenced) > 0);
-    assert_eq!(cluster.vote(0, &batch).unwrap().0.shortfalls[..], []);
-}
-
-#[apply(in_both_versions)]
-#[test]
-fn a_batch_from_the_future_gets_no_vote_that_could_outlive_a_fence() {
+fn a_batch_from_the_future_gets_no_vote() {
     let mut cluster = cluster();
     cluster.skew(cluster.client(), 2_100);
     let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
     assert_eq!(cluster.vote(0, &batch), Err(RequestError::Early));
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn an_ordinary_restart_rejoins_with_f_dark_and_keeps_its_own_vote() {
     let mut cluster = cluster();
@@ -130,7 +97,6 @@ fn an_ordinary_restart_rejoins_with_f_dark_and_keeps_its_own_vote() {
     );
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_second_crash_does_not_hide_an_old_disk() {
     let mut cluster = honest_cluster();
@@ -152,9 +118,8 @@ fn a_second_crash_does_not_hide_an_old_disk() {
     assert_eq!(cluster.count(0, Event::OldDisk), 1);
 }
 
-#[apply(in_version_1)]
 #[test]
-fn a_backup_from_the_middle_of_a_recovery_does_not_resume_with_its_old_fence() {
+fn a_backup_from_the_middle_of_a_recovery_does_not_resume_with_its_old_claim() {
     let mut cluster = honest_cluster();
     cluster.wipe(0);
     cluster.start(0);
@@ -162,6 +127,7 @@ fn a_backup_from_the_middle_of_a_recovery_does_not_resume_with_its_old_fence() {
     let backup = cluster.disk(0).clone();
     joins(&mut cluster, 0);
     cluster.run(1_000);
+    let first = super::lives::life(&cluster, 0);
 
     // Two votes each, so both stay locked for ever.
     let [own, other] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, 0, to, 10));
@@ -173,10 +139,9 @@ fn a_backup_from_the_middle_of_a_recovery_does_not_resume_with_its_old_fence() {
 
     let refusals = cluster.vote(0, &cluster.batch(&[other])).unwrap().1;
     assert!(matches!(refusals[..], [VoteRefusal::Conflict(_)]));
-    assert_eq!(cluster.count(0, Event::OldDisk), 1);
+    assert!(super::lives::life(&cluster, 0) > first);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn proof_of_an_old_disk_counts_even_if_it_comes_after_joining() {
     let mut cluster = honest_cluster();
@@ -200,52 +165,4 @@ fn proof_of_an_old_disk_counts_even_if_it_comes_after_joining() {
     assert_eq!(cluster.count(0, Event::OldDisk), 1);
     joins(&mut cluster, 0);
     assert_ne!(cluster.vote(0, &cluster.batch(&[other])).unwrap().1, []);
-}
-
-/// Bug Z668. A validator gives its share of a short receipt on the answer `Settled`. Two of one date, and the liar's, are a quorum.
-#[apply(in_version_1)]
-#[test]
-fn a_short_receipt_settles_though_its_signers_lose_their_disks_in_turn() {
-    use lantern_protocol::wire::Delivery;
-
-    let mut cluster = honest_cluster();
-    let [paid, other] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, 0, to, 50));
-    cluster.collect(&cluster.batch(&[other]), &[2, 3], &[]);
-    let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
-    let shares = |cluster: &mut Cluster, signer, dated| {
-        let answer = cluster.ask(
-            signer,
-            Request::Shorten(receipt.clone().into(), Occasion::Dated(dated)),
-        );
-        answer.unwrap() == Reply::Delivered(Delivery::Settled)
-    };
-    let recovers = |cluster: &mut Cluster, signer| {
-        cluster.wipe(signer);
-        cluster.heal();
-        cluster.start(signer);
-        joins(cluster, signer);
-    };
-
-    // Nobody adds to a share whose transfer was forgotten, even if it has the latest date that it could.
-    let skew = cluster.founding.network.parameters().skew_ms;
-    for signer in [0, 1] {
-        cluster.isolate(signer);
-        let dated = cluster.time(signer).wall + skew;
-        assert!(!shares(&mut cluster, signer, dated + 1_000));
-        assert!(shares(&mut cluster, signer, dated));
-        recovers(&mut cluster, signer);
-        for &peer in ALL {
-            assert!(!shares(&mut cluster, peer, dated), "{peer} adds a share");
-            assert_eq!(cluster.account(peer, SHOP).balance, 0);
-        }
-    }
-
-    // So a quorum must sign before the first of them has recovered, and the transfer then outlives both disks.
-    scatter(&mut cluster);
-    let dated = cluster.time(cluster.client()).wall;
-    assert!(shares(&mut cluster, 0, dated) && shares(&mut cluster, 1, dated));
-    for signer in [0, 1] {
-        recovers(&mut cluster, signer);
-    }
-    settles(&mut cluster, HONEST, SHOP, 50);
 }

@@ -1,24 +1,13 @@
 //! Rosters, with lineups and on a network that was founded before lanes: operators who disagree, a liar who helps both sides, and lost disks.
 
 use super::*;
-use lantern_protocol::{
-    Ballot, Nonce, Position, Roster, Signed, Step, encode,
-    wire::{RelayPayload, RelayedMessage, Reply, Request, RequestFrame},
-};
+use lantern_protocol::{Ballot, Nonce, Roster, Step, wire::Reply};
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 
 const TURN: u64 = 3_000;
 
-fn old_network() -> Cluster {
-    Cluster::new(oldest(founding_of_four()))
-}
-
-/// Under fences, it is from before lanes too.
-fn oldest(founding: Founding) -> Founding {
-    match founding.has_lineups() {
-        true => founding,
-        false => founding.without_thaws(),
-    }
+fn network_of_four() -> Cluster {
+    Cluster::new(founding_of_four())
 }
 
 fn rivals(cluster: &Cluster) -> [Roster; 2] {
@@ -86,10 +75,9 @@ fn hush(cluster: &mut Cluster, validators: &[ValidatorId]) {
     (validators.iter()).for_each(|&id| cluster.wrap(id, |inner| Box::new(Discreet(inner))));
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn beside_a_dark_validator_operators_who_have_split_revoke_and_converge() {
-    let mut cluster = with_the_liar(old_network());
+    let mut cluster = with_the_liar(network_of_four());
     let [a, b] = rivals(&cluster);
     approve(&mut cluster, &[0, 1], &a);
     approve(&mut cluster, &[2], &b);
@@ -109,10 +97,9 @@ fn beside_a_dark_validator_operators_who_have_split_revoke_and_converge() {
     opens(&mut cluster, HONEST, &b);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_bond_that_one_validator_is_shown_must_be_finished_though_operators_have_switched() {
-    let mut cluster = with_the_liar(old_network());
+    let mut cluster = with_the_liar(network_of_four());
     let [a, b] = rivals(&cluster);
     let pocketed = pocket_bond(&mut cluster, &a);
     cluster.show_roster(LIAR, 0, pocketed);
@@ -127,7 +114,7 @@ fn a_bond_that_one_validator_is_shown_must_be_finished_though_operators_have_swi
 /// Bug U31.
 #[test]
 fn a_roster_that_every_honest_operator_has_revoked_never_opens() {
-    let mut cluster = with_the_liar(old_network());
+    let mut cluster = with_the_liar(network_of_four());
     let [draft, _] = rivals(&cluster);
     let pocketed = pocket_bond(&mut cluster, &draft);
     HONEST.iter().for_each(|&id| cluster.approve(id, None));
@@ -142,10 +129,9 @@ fn a_roster_that_every_honest_operator_has_revoked_never_opens() {
     );
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_validator_that_alone_holds_a_bond_gives_way_to_a_later_one() {
-    let mut cluster = with_the_liar(old_network());
+    let mut cluster = with_the_liar(network_of_four());
     let [a, b] = rivals(&cluster);
     let pocketed = pocket_bond(&mut cluster, &a);
     [1, 2].into_iter().for_each(|id| cluster.cut(0, id));
@@ -162,10 +148,9 @@ fn a_validator_that_alone_holds_a_bond_gives_way_to_a_later_one() {
     opens(&mut cluster, HONEST, &b);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_lost_disk_gets_its_bond_back_from_a_report() {
-    let mut cluster = old_network();
+    let mut cluster = network_of_four();
     cluster.corrupt(LIAR, None);
     joins(&mut cluster, LIAR);
     let [a, b] = rivals(&cluster);
@@ -184,10 +169,9 @@ fn a_lost_disk_gets_its_bond_back_from_a_report() {
     assert_eq!(bond(&cluster, 0), Some(&a));
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_report_does_not_count_until_the_rosters_before_its_proof_have_come() {
-    let mut cluster = old_network();
+    let mut cluster = network_of_four();
     open_next(&mut cluster, ALL);
     let second = open_next(&mut cluster, ALL);
     hush(&mut cluster, &[1, 2, 3]);
@@ -201,7 +185,6 @@ fn a_report_does_not_count_until_the_rosters_before_its_proof_have_come() {
     assert_eq!(cluster.rosters(0).id(), second.id());
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn no_crash_reboot_or_lost_disk_between_any_two_steps_makes_a_fork() {
     let faults: [fn(&mut Cluster, lantern_sim::MemoryDisk); 4] = [
@@ -218,7 +201,7 @@ fn no_crash_reboot_or_lost_disk_between_any_two_steps_makes_a_fork() {
     ];
     for found in [Cluster::new, Cluster::anchored] {
         for (fault, moment) in faults.iter().flat_map(|it| (0..6).map(move |at| (it, at))) {
-            let mut cluster = found(oldest(founding_of_four()));
+            let mut cluster = found(founding_of_four());
             cluster.wrap(LIAR, |honest| honest);
             let ([a, b], backup) = (rivals(&cluster), cluster.disk(0).clone());
 
@@ -255,10 +238,9 @@ fn no_crash_reboot_or_lost_disk_between_any_two_steps_makes_a_fork() {
     }
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_long_chain_outlives_pruning_and_reaches_a_validator_that_slept_or_lost_its_disk() {
-    let mut cluster = old_network();
+    let mut cluster = network_of_four();
     cluster.crash(3);
     let last = (0..10)
         .map(|_| open_next(&mut cluster, HONEST))
@@ -279,40 +261,10 @@ fn a_long_chain_outlives_pruning_and_reaches_a_validator_that_slept_or_lost_its_
     assert_eq!(cluster.rosters(0).id(), last.id());
 }
 
-#[apply(in_version_1)]
-#[test]
-fn once_a_roster_brings_in_lanes_a_validator_that_knows_nothing_of_them_follows_no_feed() {
-    let mut cluster = with_the_liar(old_network());
-    let is_answered = |cluster: &mut Cluster, wrap: fn(RequestFrame) -> RelayPayload| {
-        let request = Request::Follow {
-            from: Position::default(),
-            checkpoint: 0,
-        };
-        let payload = encode(&wrap(RequestFrame { id: 1, request }));
-        let (network, key) = (&cluster.founding.network, &cluster.founding.keys[3]);
-        let relayed = Signed::new(
-            network,
-            LIAR,
-            key,
-            RelayedMessage {
-                generation: 0,
-                to: 0,
-                payload,
-            },
-        );
-        cluster.ask(0, Request::Relayed(relayed)).is_some()
-    };
-    assert!(is_answered(&mut cluster, RelayPayload::Request));
-    open_next(&mut cluster, HONEST);
-    assert!(!is_answered(&mut cluster, RelayPayload::Request));
-    assert!(is_answered(&mut cluster, RelayPayload::Joining));
-}
-
 /// Bug Z461. Operators always turn to the draft of the latest bond. Before the last has, the liar shows one for its rival.
-#[apply(in_both_versions)]
 #[test]
 fn bonds_that_a_liar_has_put_by_do_not_keep_operators_switching_for_ever() {
-    let mut cluster = with_the_liar(old_network());
+    let mut cluster = with_the_liar(network_of_four());
     let [a, b] = rivals(&cluster);
     pocket_bond(&mut cluster, &a);
     for _ in 0..8 {
@@ -333,22 +285,16 @@ fn bonds_that_a_liar_has_put_by_do_not_keep_operators_switching_for_ever() {
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
-#[apply(in_version_1)]
 #[test]
-fn a_liar_that_never_stops_asking_for_fences_holds_up_no_roster() {
-    let founding = Founding::new(4, &[100], Parameters::default()).without_thaws();
+fn a_liar_that_never_stops_claiming_holds_up_no_roster() {
+    let founding = Founding::new(4, &[100], Parameters::default());
     let parameters = Parameters::default();
     let mut cluster = with_the_liar(Cluster::new(founding));
     cluster.skew(0, 1_900);
     let draft = cluster.draft(1, 1);
     for step in 0..2 * parameters.checkpoint_turn_ms / 100 {
         for &id in HONEST {
-            let request = Request::Report {
-                through: cluster.time(id).wall - parameters.fence_age(),
-                fence: true,
-                after: None,
-            };
-            cluster.tell(LIAR, [id], request);
+            super::floors::claims_again(&mut cluster, LIAR, id);
         }
         cluster.run(100);
         if step == 100 {
@@ -356,18 +302,15 @@ fn a_liar_that_never_stops_asking_for_fences_holds_up_no_roster() {
         }
     }
     for &id in HONEST {
-        let fence = cluster.validator(id).safety().fence().0;
-        assert!(cluster.time(id).wall - fence < parameters.fence_age() + 500);
+        assert!(cluster.validator(id).safety().floor_claim(LIAR).is_some());
         assert_eq!(cluster.rosters(id).id(), draft.id());
     }
 }
 
 /// Bug Z460.
-#[apply(in_version_1)]
 #[test]
 fn a_plain_read_shows_a_later_lane_only_to_a_reader_that_knows_of_lanes() {
-    let mut cluster = old_network();
-    open_next(&mut cluster, ALL);
+    let mut cluster = Cluster::new(founding_of_four().switched_from(lantern_protocol::Protocol(0)));
     let opening = cluster.founding.opening(ALICE, 1, 30);
     cluster.pay(opening, ALL);
     let next = [Nonce([7; 16]), Nonce::knowing_lanes([7; 16])].map(|nonce| {
@@ -379,11 +322,10 @@ fn a_plain_read_shows_a_later_lane_only_to_a_reader_that_knows_of_lanes() {
 }
 
 /// Bug Z1011.
-#[apply(in_both_versions)]
 #[test]
 fn a_draft_that_was_backed_on_fast_clocks_opens_once_they_are_set() {
     for restarts in [false, true] {
-        let mut cluster = old_network();
+        let mut cluster = network_of_four();
         let [draft, _] = rivals(&cluster);
         ALL.iter().for_each(|&id| cluster.skew(id, 86_400_000));
         cluster.run(2 * TURN);
@@ -403,10 +345,9 @@ fn a_draft_that_was_backed_on_fast_clocks_opens_once_they_are_set() {
 }
 
 /// U55. Only the liar sees the commitments, so no honest validator learns that the first draft is final.
-#[apply(in_both_versions)]
 #[test]
 fn validators_that_have_committed_in_secret_back_no_rival() {
-    let mut cluster = with_the_liar(old_network());
+    let mut cluster = with_the_liar(network_of_four());
     let [a, b] = rivals(&cluster);
     cluster.isolate(2);
     let pocketed = pocket_bond(&mut cluster, &a);

@@ -148,7 +148,6 @@ fn a_closed_turn_outlives_a_reboot_beside_an_old_disk() {
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
-#[apply(in_version_1)]
 #[test]
 fn operators_and_a_liar_cannot_make_this_build_back_a_version_that_it_does_not_know() {
     let mut cluster = honest_cluster();

@@ -4,7 +4,6 @@ use super::{reboots::spends_again, *};
 
 /// Bug Z3602. A twin of validator 0 hears from 1, 3 and the liar, pays with them, and is ended. Validator 1 then loses its disk, and
 /// hears from the first process, 2 and the liar. The liar shows each half a face that knows nothing of the other.
-#[apply(in_both_versions)]
 #[test]
 fn among_five_a_twin_and_a_later_lost_disk_spend_nothing_twice() {
     const LIAR: ValidatorId = 4;

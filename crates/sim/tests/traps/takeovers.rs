@@ -6,14 +6,9 @@ use super::{
     },
     *,
 };
-use lantern_protocol::{
-    Network, Verify,
-    time::WallTime,
-    wire::{Phase, Reply, Request, RequestFrame},
-};
+use lantern_protocol::wire::{Reply, Request};
 use lantern_sim::Party;
-use lantern_validator_rules::{Effect, Input, Machine, Restore, Time, Validator, anchor::Row};
-use std::sync::Arc;
+use lantern_validator_rules::{Effect, Input, Machine, Time, Validator, anchor::Row};
 
 /// A process that sleeps, and the row as it left that.
 pub(super) struct Sleeper {
@@ -40,6 +35,13 @@ impl Sleeper {
         peers.iter().for_each(|&peer| cluster.mend(0, peer));
         cluster.run(self.wakes_at - cluster.now() - 1);
     }
+}
+
+/// It needs a quorum's answers for that. The claim is not yet durable, so no peer has it.
+fn until_it_claims(cluster: &mut Cluster, standby: Party) {
+    let has_claimed =
+        |it: &Cluster| it.is_running(standby) && it.validator(standby).safety().life().is_some();
+    assert!(cluster.run_until(60_000, has_claimed));
 }
 
 /// A standby that has recovered. No peer follows it, so none holds a position that it signed.
@@ -69,84 +71,31 @@ pub(super) fn after_a_takeover(
     cluster
 }
 
-/// Whether the sleeper has found out. Under lineups a claim leaves it in doubt, and not lost.
-pub(super) fn has_given_up(cluster: &Cluster) -> bool {
-    match cluster.founding.has_lineups() {
-        true => cluster.is_doubting(0),
-        false => cluster.count(0, Event::Recovering) == 1,
-    }
-}
-
-/// After a reboot, `peer` must still know of a successor's `fence`, or its claim. Its tenure stops the sleeper too, and would hide that loss.
-fn reboots_and_objects(cluster: &mut Cluster, peer: ValidatorId, fence: WallTime) {
+/// After a reboot, `peer` must still know of a successor's claim.
+fn reboots_and_objects(cluster: &mut Cluster, peer: ValidatorId) {
     reboot(cluster, peer);
     joins(cluster, peer);
     let safety = cluster.validator(peer).safety();
-    let objects = safety.check_no_successor(0, fence).is_err() || safety.floor_claim(0).is_some();
-    assert!(objects, "it has forgotten the successor's fence");
+    let objects = safety.floor_claim(0).is_some();
+    assert!(objects, "it has forgotten the successor's claim");
 }
 
-/// Has `liar` deny that any process has a successor.
+/// Has `liar` deny that validator 0 has a successor.
 pub(super) fn hide_successors(cluster: &mut Cluster, liar: ValidatorId) {
-    Hider::wrap(cluster, liar, 0);
-    if cluster.founding.has_lineups() {
-        return;
-    }
-    let sleepers = cluster.validator(0).safety().tenures(liar).held.remove(0);
-    let successors = cluster.validator(liar).safety().tenure_of(0);
-    tenures::edit_tenures(cluster, liar, move |held| {
-        if Some(held[0].statement) == successors {
-            held[0] = sleepers.clone();
-        }
-    });
+    cluster.wrap(liar, |honest| Box::new(Hider(honest)));
 }
 
-/// Answers as if it had been asked about another time, and shows no position or claim.
-struct Hider {
-    honest: Box<dyn Machine>,
-    successors_from: u64,
-    network: Arc<Network>,
-}
-
-impl Hider {
-    fn wrap(cluster: &mut Cluster, liar: ValidatorId, successors_from: u64) {
-        let network = cluster.founding.network.clone();
-        cluster.wrap(liar, |honest| {
-            Box::new(Self {
-                honest,
-                successors_from,
-                network,
-            })
-        });
-    }
-}
+struct Hider(Box<dyn Machine>);
 
 impl Machine for Hider {
-    fn handle(&mut self, now: Time, mut input: Input) {
-        if let Input::Request(_, frame) = &mut input
-            && let Request::Report { fence: false, .. } = frame.request
-        {
-            let request = Request::Report {
-                through: self.successors_from,
-                fence: false,
-                after: None,
-            };
-            let network = &self.network;
-            *frame = RequestFrame {
-                id: frame.id,
-                request,
-            }
-            .verified(network)
-            .unwrap();
-        }
-        self.honest.handle(now, input);
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input);
     }
 
     fn poll(&mut self) -> Option<Effect> {
-        let mut effect = self.honest.poll()?;
+        let mut effect = self.0.poll()?;
         if let Effect::Reply(_, frame) = &mut effect {
             match &mut frame.reply {
-                Reply::Report(report) => report.yours = None,
                 Reply::Survey(survey) => (survey.your_claim, survey.your_end) = (None, None),
                 Reply::Claims(shown) => shown.claims.0.retain(|claim| claim.signer != 0),
                 _ => {}
@@ -156,11 +105,10 @@ impl Machine for Hider {
     }
 
     fn validator(&self) -> &Validator {
-        self.honest.validator()
+        self.0.validator()
     }
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn one_honest_reporter_stops_a_replaced_process_even_after_its_reboot() {
     let mut cluster = after_a_takeover(&[2, LIAR], |_, _| {});
@@ -171,13 +119,12 @@ fn one_honest_reporter_stops_a_replaced_process_even_after_its_reboot() {
     refuses_the_rival(&mut cluster, 10_000);
 
     cluster.heal();
-    assert!(cluster.run_until(5_000, has_given_up));
+    assert!(cluster.run_until(5_000, |it| it.is_doubting(0)));
     joins(&mut cluster, 0);
     settles(&mut cluster, HONEST, SHOP, 100);
     bob_pays(&mut cluster, HONEST);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_replaced_process_that_hears_from_all_recovers_by_itself() {
     let mut cluster = after_a_takeover(&[1, 2, LIAR], |_, _| {});
@@ -187,92 +134,30 @@ fn a_replaced_process_that_hears_from_all_recovers_by_itself() {
     bob_pays(&mut cluster, HONEST);
 }
 
-/// Keeps back validator 3's first report until the very moment at which a recovery begins.
-struct LateReport {
-    honest: Box<dyn Machine>,
-    report: Option<Input>,
-}
-
-impl Machine for LateReport {
-    fn handle(&mut self, now: Time, input: Input) {
-        let recovers = |it: &Self| it.validator().safety().phase() == Phase::Recovering;
-        if let Input::Reply(3, frame, _) = &input
-            && matches!(frame.reply, Reply::Report(_) | Reply::RosterReport(..))
-            && !recovers(self)
-        {
-            self.report.get_or_insert(input);
-            return;
-        }
-        self.honest.handle(now, input);
-        if recovers(self)
-            && let Some(report) = self.report.take()
-        {
-            self.honest.handle(now, report);
-        }
-    }
-
-    fn poll(&mut self) -> Option<Effect> {
-        self.honest.poll()
-    }
-
-    fn validator(&self) -> &Validator {
-        self.honest.validator()
-    }
-}
-
-/// Bug Z600. Validators 1 and 2 take its own fence for a successor's.
-#[apply(in_version_1)]
-#[test]
-fn a_report_from_before_a_roll_call_is_not_adopted_in_its_recovery() {
-    let mut cluster = anchored();
-    cluster.wipe(0);
-    cluster.start(0);
-    joins(&mut cluster, 0);
-    cluster.run(1_000);
-    reboot(&mut cluster, 0);
-    assert!(cluster.run_until(1_000, |it| it.is_running(0)));
-    let report = None;
-    cluster.wrap(0, |honest| Box::new(LateReport { honest, report }));
-    joins(&mut cluster, 0);
-    cluster.run(1_000);
-
-    let before = cluster.count(0, Event::OldDisk);
-    (1..3).for_each(|peer| Hider::wrap(&mut cluster, peer, 1));
-    cluster.set_anchor_row(0, cluster.anchor_row(0));
-    assert!(cluster.run_until(5_000, |it| it.count(0, Event::OldDisk) > before));
-    joins(&mut cluster, 0);
-    bob_pays(&mut cluster, HONEST);
-}
-
-#[apply(in_both_versions)]
 #[test]
 fn a_reporter_remembers_a_successor_through_pruning_and_a_reboot() {
-    let mut cluster = after_a_takeover(&[2, LIAR], |cluster, standby| {
-        let fence = cluster.validator(standby).safety().fence();
+    let mut cluster = after_a_takeover(&[2, LIAR], |cluster, _| {
         prune(cluster, &[1, 2, LIAR], 2);
-        reboots_and_objects(cluster, 2, fence);
+        reboots_and_objects(cluster, 2);
     });
     refuses_the_rival(&mut cluster, 10_000);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_reporter_that_loses_its_disk_learns_of_the_successor_again() {
     let mut cluster = after_a_takeover(&[2, LIAR], |cluster, standby| {
-        let fence = cluster.validator(standby).safety().fence();
         cluster.divert(2, standby);
         cluster.wipe(2);
         cluster.start(2);
         joins(cluster, 2);
         cluster.isolate(standby);
         cluster.run(1_000);
-        reboots_and_objects(cluster, 2, fence);
+        reboots_and_objects(cluster, 2);
     });
     refuses_the_rival(&mut cluster, 10_000);
 }
 
 /// Its clock shows no long silence, so only the row's version gives the restore away.
-#[apply(in_both_versions)]
 #[test]
 fn a_row_that_is_written_again_is_a_break() {
     let mut cluster = anchored();
@@ -284,7 +169,6 @@ fn a_row_that_is_written_again_is_a_break() {
     bob_pays(&mut cluster, HONEST);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_break_at_every_anchor_beside_a_dark_validator_holds_up_no_payment() {
     let mut cluster = anchored();
@@ -298,76 +182,12 @@ fn a_break_at_every_anchor_beside_a_dark_validator_holds_up_no_payment() {
     assert_eq!(cluster.count(0, Event::Joined), 1);
 }
 
-#[apply(in_version_1)]
-#[test]
-fn a_liar_that_invents_a_successor_stops_nobody() {
-    let mut cluster = anchored();
-    cluster.wipe(0);
-    cluster.start(0);
-    joins(&mut cluster, 0);
-    cluster.run(1_000);
-    Hider::wrap(&mut cluster, LIAR, 1);
-    cluster.set_anchor_row(0, cluster.anchor_row(0));
-    bob_pays(&mut cluster, HONEST);
-    reboot(&mut cluster, 0);
-    assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
-    bob_pays(&mut cluster, HONEST);
-    assert_eq!(cluster.count(0, Event::Recovering), 1);
-}
-
-/// The sleeper's fence is later than the standby's, and earlier than the standby's vote.
-#[apply(in_version_1)]
-#[test]
-fn a_fence_that_was_taken_without_the_row_is_taken_again() {
-    let mut cluster = anchored();
-    let Sleeper { row, wakes_at } = Sleeper::new(&mut cluster);
-    let standby = unseen_standby(&mut cluster);
-    cluster.divert(2, standby);
-    cluster.run(wakes_at - cluster.now() - 1);
-    cluster.set_anchor_down(0, true);
-    cluster.divert(2, 0);
-    cluster.mend(0, 2);
-    assert!(cluster.run_until(3_000, |it| it.count(0, Event::Recovering) == 1));
-    cluster.run(50);
-    cluster.pause(0, 20_000);
-    let wakes_at = cluster.now() + 20_000;
-    cluster.run(50);
-    cluster.set_anchor_down(0, false);
-    cluster.run(10_000);
-
-    cluster.isolate(standby);
-    pocket_alices(&mut cluster);
-    Sleeper { row, wakes_at }.wakes(&mut cluster, standby, &[1, 2, LIAR]);
-    // Validator 1 cannot hand its lock over, but can still be asked for it.
-    cluster.divert(1, standby);
-    refuses_the_rival(&mut cluster, 30_000);
-    assert!(cluster.is_voting(0));
-}
-
-/// Another process may have voted until the break, on a clock that was ahead.
-#[apply(in_version_1)]
-#[test]
-fn a_break_during_a_recovery_begins_it_again_after_a_whole_quarantine() {
-    let mut cluster = anchored();
-    cluster.wipe(0);
-    cluster.start(0);
-    assert!(cluster.run_until(20_000, |it| it.is_running(0)));
-    cluster.run(100);
-    cluster.set_anchor_row(0, cluster.anchor_row(0));
-    let broke_at = cluster.now();
-    assert!(cluster.run_until(20_000, |it| it.count(0, Event::Recovering) == 2));
-    assert!(cluster.now() >= broke_at + Restore::quarantine(&cluster.founding.network));
-    joins(&mut cluster, 0);
-}
-
 /// Bug Z400.
-#[apply(in_both_versions)]
 #[test]
 fn a_restored_row_does_not_vouch_for_a_store_whose_copied_files_have_voted() {
     wake_after_a_copy(Cluster::copy_files, |row| row);
 }
 
-#[apply(in_both_versions)]
 #[test]
 fn a_row_that_has_failed_over_does_not_vouch_for_a_store_whose_clone_has_voted() {
     wake_after_a_copy(|_, _| {}, |row| Row::Restored(row.head().unwrap()));
@@ -403,7 +223,6 @@ fn wake_after_a_copy(prepare: fn(&mut Cluster, Party), restore: fn(Row) -> Row) 
 }
 
 /// Bug Z401. Of seven, 5 and 6 lie, 4 gave the standby no report, and 3 has forgotten that it did.
-#[apply(in_both_versions)]
 #[test]
 fn a_reporter_that_recovers_without_the_successor_still_knows_of_it() {
     let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
@@ -427,7 +246,6 @@ fn a_reporter_that_recovers_without_the_successor_still_knows_of_it() {
 }
 
 /// The same, but 3 reports first, and has recovered before another honest peer hears of the standby.
-#[apply(in_version_1)]
 #[test]
 fn a_reporter_that_loses_its_disk_during_a_takeover_is_told_again() {
     let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
@@ -436,15 +254,18 @@ fn a_reporter_that_loses_its_disk_during_a_takeover_is_told_again() {
     let sleeper = Sleeper::new(&mut cluster);
     let standby = cluster.add_twin(0);
     cluster.wipe(standby);
+    cluster.start(standby);
+    until_it_claims(&mut cluster, standby);
     cluster.isolate(standby);
     for peer in [3, 5, 6] {
         cluster.mend(standby, peer);
     }
-    cluster.start(standby);
-    assert!(cluster.run_until(60_000, |it| it.count(3, Event::Fenced) > 0));
+    assert!(cluster.run_until(60_000, |it| {
+        it.validator(3).safety().floor_claim(0).is_some()
+    }));
     cluster.run(3_000);
     cluster.isolate(standby);
-    (5..7).for_each(|liar| tenures::hide_enrolment(&mut cluster, liar));
+    (5..7).for_each(|liar| hide_successors(&mut cluster, liar));
     cluster.wipe(3);
     cluster.start(3);
     joins(&mut cluster, 3);
@@ -464,7 +285,7 @@ fn a_reporter_that_loses_its_disk_during_a_takeover_is_told_again() {
     refuses_the_rival(&mut cluster, 10_000);
 }
 
-/// Of seven, only 1 and 2 were asked for the standby's fence, and 6 is dark. So two peers object, and three consent.
+/// Of seven, only 1 and 2 hold the standby's claim, and 6 is dark. So two peers object, and three consent.
 fn after_half_a_takeover() -> Cluster {
     let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
     let mut cluster = Cluster::anchored(founding);
@@ -472,10 +293,15 @@ fn after_half_a_takeover() -> Cluster {
     let sleeper = Sleeper::new(&mut cluster);
     let standby = cluster.add_twin(0);
     cluster.wipe(standby);
-    (3..7).for_each(|peer| cluster.cut(standby, peer));
     cluster.start(standby);
-    let have_fenced = |it: &Cluster| [1, 2].iter().all(|&id| it.count(id, Event::Fenced) > 0);
-    assert!(cluster.run_until(60_000, have_fenced));
+    until_it_claims(&mut cluster, standby);
+    (3..7).for_each(|peer| cluster.cut(standby, peer));
+    let hold_its_claim = |it: &Cluster| {
+        [1, 2]
+            .iter()
+            .all(|&id| it.validator(id).safety().floor_claim(0).is_some())
+    };
+    assert!(cluster.run_until(60_000, hold_its_claim));
     cluster.crash(6);
     sleeper.wakes(&mut cluster, standby, &[1, 2, 3, 4, 5]);
     cluster.run(60_000);
@@ -483,7 +309,6 @@ fn after_half_a_takeover() -> Cluster {
 }
 
 /// Bug Z463.
-#[apply(in_version_1)]
 #[test]
 fn a_process_whose_successor_reached_few_peers_votes_again_beside_a_dark_one() {
     let mut cluster = after_half_a_takeover();
@@ -491,9 +316,8 @@ fn a_process_whose_successor_reached_few_peers_votes_again_beside_a_dark_one() {
     assert!(votes, "it neither votes nor recovers");
 }
 
-#[apply(in_version_1)]
 #[test]
-fn a_declared_recovery_ends_a_split_roll_call() {
+fn a_declared_recovery_ends_half_a_takeover() {
     let mut cluster = after_half_a_takeover();
     cluster.roll_back(0, cluster.disk(0).clone(), true);
     cluster.start(0);
@@ -502,9 +326,8 @@ fn a_declared_recovery_ends_a_split_roll_call() {
 }
 
 /// Bug Z603. The sleeper once began a recovery on a clock that was an hour fast, while too few peers could tell it so.
-#[apply(in_both_versions)]
 #[test]
-fn a_fence_from_a_fast_clock_hides_no_later_successor() {
+fn a_claim_on_a_fast_clock_hides_no_later_successor() {
     let mut cluster = anchored();
     cluster.replace_machine(0, 3_600_000);
     cluster.cut(0, LIAR);
@@ -516,7 +339,6 @@ fn a_fence_from_a_fast_clock_hides_no_later_successor() {
     cluster.run(1_000);
 
     let sleeper = Sleeper::new(&mut cluster);
-    (1..4).for_each(|peer| tenures::lose_answers(&mut cluster, peer, 1));
     let standby = cluster.add_twin(0);
     cluster.replace_machine(standby, 0);
     cluster.start(standby);
@@ -529,35 +351,7 @@ fn a_fence_from_a_fast_clock_hides_no_later_successor() {
     refuses_the_rival(&mut cluster, 10_000);
 }
 
-/// A standby reaches only the liar, which passes its tenure on once the takeover has been undone.
-#[apply(in_version_1)]
-#[test]
-fn a_dead_standbys_tenure_costs_one_recovery_and_no_more() {
-    let mut cluster = anchored();
-    let sleeper = Sleeper::new(&mut cluster);
-    let standby = cluster.add_twin(0);
-    cluster.wipe(standby);
-    (1..3).for_each(|peer| cluster.cut(standby, peer));
-    cluster.start(standby);
-    cluster.run(30_000);
-    sleeper.wakes(&mut cluster, standby, &[1, 2]);
-    cluster.run(2_000);
-    bob_pays(&mut cluster, HONEST);
-
-    cluster.heal();
-    for validator in [1, 0] {
-        reboot(&mut cluster, validator);
-        cluster.run(30_000);
-    }
-    assert_eq!(cluster.count(0, Event::Recovering), 1);
-    cluster.crash(LIAR);
-    reboot(&mut cluster, 0);
-    assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
-    bob_pays(&mut cluster, HONEST);
-}
-
 /// Bug Z640. So much waits for the anchors that every request is dropped, and then their server restarts.
-#[apply(in_both_versions)]
 #[test]
 fn roll_calls_end_though_each_validator_holds_all_the_votes_that_it_can() {
     let mut cluster = anchored();

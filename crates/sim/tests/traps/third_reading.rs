@@ -1,11 +1,9 @@
 //! What a third reader found in version 2. Validator 3 lies by what the test signs for it, and by forgetting what it was told.
 
 use super::{
-    anchors::bob_pays,
-    lives::{certify, life, of_four},
+    lives::{certify, of_four},
     reboots::reboot,
     second_reading::{joins_unheard, pays_the_rival, pays_the_shop},
-    switching::{approve, has_lineups, upgraded},
     *,
 };
 use lantern_protocol::wire::{LifeStage, Request};
@@ -221,64 +219,6 @@ fn a_row_that_was_left_and_taken_again_still_proves_a_disk_old() {
     assert!(!is_paid, "money was spent twice");
 }
 
-/// Bug Z4305. Two seats each have a twin from before the switch. Every seat has left life 0.
-#[test]
-#[should_panic(expected = "money was spent twice")]
-fn leaving_life_0_shuts_out_the_twins_of_two_seats() {
-    let mut cluster = upgraded(false);
-    let mut standbys = Vec::new();
-    for seat in [0, 1] {
-        cluster.isolate(seat);
-        let twin = cluster.add_twin(seat);
-        cluster.wipe(twin);
-        ALL.iter().for_each(|&peer| cluster.divert(peer, twin));
-        for &other in &standbys {
-            cluster.cut(seat, other);
-            cluster.divert(other, twin);
-            cluster.divert(twin, other);
-        }
-        cluster.cut(twin, 0);
-        cluster.start(twin);
-        joins(&mut cluster, twin);
-        standbys.push(twin);
-        cluster.run(10_000);
-    }
-    let draft = lantern_protocol::Roster {
-        protocol: lantern_protocol::Protocol::LINEUPS,
-        ..cluster.draft(1, 1)
-    };
-    let voters = [standbys[0], standbys[1], 2, LIAR];
-    (voters.iter()).for_each(|&it| cluster.approve(it, Some(&draft)));
-    let has_left =
-        |it: &Cluster, id| has_lineups(it, id) && !it.validator(id).safety().is_leaving_life_0();
-    assert!(cluster.run_until(60_000, |it| voters.iter().all(|&id| has_left(it, id))));
-
-    assert!(certify(&mut cluster, [(0, standbys[0]), (2, 2)], SHOP));
-    (0..2).for_each(|it| cluster.divert(cluster.client(), it));
-    let rival = cluster.founding.transfer(ALICE, 0, RIVAL, 100);
-    let certificate = cluster.collect(
-        &cluster.batch_under(Lineup::ZERO, &[rival]),
-        &[0, 1],
-        &[LIAR],
-    );
-    let is_paid = certificate.covers(&cluster.founding.network, 0, 0);
-    assert!(!is_paid, "money was spent twice");
-}
-
-/// Bug Z4306. Validator 0 slept through the switch, and validator 3 has since gone dark.
-#[test]
-fn a_word_outlasts_the_news_that_version_2_is_open() {
-    let mut cluster = upgraded(false);
-    cluster.crash(0);
-    approve(&mut cluster);
-    cluster.run(20_000);
-    cluster.crash(LIAR);
-    cluster.vouch_for_key(0);
-    joins(&mut cluster, 0);
-    assert!(life(&cluster, 0).number() > 1 << 44);
-    bob_pays(&mut cluster, HONEST);
-}
-
 /// Bug Z4307. The database moves with all its files between `lantern init` and the first start. The first server is left running.
 #[test]
 fn a_founder_takes_life_0_at_one_address_only() {
@@ -345,11 +285,10 @@ fn a_witness_vouches_for_no_log_that_grew_elsewhere() {
     grow_a_log_elsewhere(of_four());
 }
 
-/// Bug Z4308, before version 2 is open.
+/// Bug Z4308, on a network that began in version 1.
 #[test]
-#[should_panic(expected = "money was spent twice")]
-fn nor_does_it_under_version_1() {
-    grow_a_log_elsewhere(upgraded(false));
+fn nor_does_it_after_a_switch() {
+    grow_a_log_elsewhere(super::switched::switched());
 }
 
 /// An old snapshot is started on another machine, where it doubts. That volume is then moved to the first machine.

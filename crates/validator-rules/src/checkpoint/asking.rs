@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 /// Whether the signer, if it were still in need, would have asked again since.
 fn is_stale(replica: &Replica, request: &CheckpointRequest) -> bool {
-    let on_its_way = Duration(replica.network().parameters().fence_age());
+    let on_its_way = Duration(replica.network().parameters().arrival_age());
     WallTime(request.time) < replica.now().wall - (Timing::of(replica).turn + on_its_way)
 }
 

@@ -109,7 +109,7 @@ impl EffectQueue {
             }
             Outgoing::Request(audience, ask, relays) => {
                 if !relays.is_empty() {
-                    let payload = encode(&match must_know_of_lanes(replica, &ask.request) {
+                    let payload = encode(&match is_relayed_as_joining(replica, &ask.request) {
                         true => RelayPayload::Joining(ask.clone()),
                         false => RelayPayload::Request(ask.clone()),
                     });
@@ -166,13 +166,10 @@ impl EffectQueue {
     }
 }
 
-/// Whether `request` is relayed only as a [`RelayPayload::Joining`], so that a validator that knows nothing of lanes is cut off.
-/// Where a roster brought them in, such a validator may have joined already, so it must not follow either.
-pub(super) fn must_know_of_lanes(replica: &Replica, request: &Request) -> bool {
-    if replica.network().genesis().protocol() >= Protocol::THAWS {
-        return request.is_for_joining();
-    }
-    replica.safety().rosters().final_protocol() >= Protocol::THAWS && request.is_for_catching_up()
+/// Whether 0.3.0 takes `request` only as a [`RelayPayload::Joining`].
+fn is_relayed_as_joining(replica: &Replica, request: &Request) -> bool {
+    replica.network().genesis().protocol() < Protocol::THAWS
+        && matches!(request, Request::Follow { .. })
 }
 
 /// Asks a relay to pass `payload` on `to` a peer.

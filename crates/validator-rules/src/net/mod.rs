@@ -17,7 +17,7 @@ use super::{
     replica::Replica,
     tuning::{SYNC_INTERVAL, anchor::TOUCH_INTERVAL, net::SILENCE},
 };
-use effects::{EffectQueue, Outgoing, Size, must_know_of_lanes};
+use effects::{EffectQueue, Outgoing, Size};
 use lantern_core::{LONGEST_WAIT, SILENT_AFTER};
 use lantern_protocol::{
     Signed, ValidatorId, decode,
@@ -373,8 +373,6 @@ impl Net {
         }
 
         match decode(&relayed.statement.payload).expect("a verified relayed message decodes") {
-            // Its author knows nothing of lanes, and must never come to vote here.
-            RelayPayload::Request(ask) if must_know_of_lanes(replica, &ask.request) => None,
             RelayPayload::Request(RequestFrame { id, request })
             | RelayPayload::Joining(RequestFrame { id, request }) => {
                 // An answer that could not be paid for is not worth reading from the disk.
@@ -421,11 +419,12 @@ impl Net {
 
     /// Has the driver rebuild this validator from its disk, once the log is durable.
     pub fn reload(&mut self, replica: &Replica) {
-        let safety = replica.safety();
-        let resumes = replica.is_voting() || safety.is_doubting() || safety.has_lineups();
         self.hold_effect(
             replica,
-            replica.safety().wal().hold(Effect::Reload { resumes }),
+            replica
+                .safety()
+                .wal()
+                .hold(Effect::Reload { resumes: true }),
             0,
         );
     }

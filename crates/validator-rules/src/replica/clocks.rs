@@ -1,8 +1,7 @@
 //! What our peers' clocks say, so that ours need not be trusted.
 //!
-//! A clock that is fast leaves marks that outlast it: a fence, a vote on a batch of the future, a cut's rank. So the rules
-//! never see a time that is more than Δ past one that an honest peer has reached. A clock that is slow makes a recovery
-//! fence off too little, so a fence waits for `f` honest peers that are not far ahead. Of any `f + 1` peers, one is honest.
+//! A clock that is fast leaves marks that outlast it: a vote on a batch of the future, a ballot, a cut's rank. So the rules
+//! never see a time that is more than Δ past one that an honest peer has reached. Of any `f + 1` peers, one is honest.
 
 use lantern_protocol::{Network, ValidatorId};
 use lantern_safety::{Instant, Now, WallTime};
@@ -87,12 +86,6 @@ impl PeerClocks {
     pub(super) fn show_slow(&self, network: &Network, ours: Now) -> bool {
         self.floor > Some(offset(ours.wall, ours.steady) + skew(network))
             && self.not_far_ahead(network, ours) <= network.faults()
-    }
-
-    /// Whether `f` honest peers' clocks were less than Δ ahead of `ours`, at that moment. With ours and the liars', those are all
-    /// that can answer beside `f` dark.
-    pub(super) fn show_not_slow(&self, network: &Network, ours: Now) -> bool {
-        self.not_far_ahead(network, ours) >= (2 * network.faults()).max(1)
     }
 
     fn not_far_ahead(&self, network: &Network, ours: Now) -> usize {

@@ -145,8 +145,7 @@ impl Replica {
         let has_room = !is_short || self.has_voting_reserve(VotingReserve::ForCollectors);
         if has_room && self.may_bring(Bringer::Collector(peer), signed) {
             Ok(Scope::Any)
-        } else if (signed.batch.runs()).any(|run| self.safety.holds(&transfers[run.start], issued))
-        {
+        } else if (signed.batch.runs()).any(|run| self.safety.holds(&transfers[run.start])) {
             Ok(Scope::Held)
         } else {
             Err(RequestError::Busy)

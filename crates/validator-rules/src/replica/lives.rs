@@ -45,10 +45,6 @@ impl Replica {
         self.safety.claim_life();
     }
 
-    pub fn try_take_name(&mut self) {
-        self.safety.try_take_name();
-    }
-
     pub fn resume_life(&mut self, kept: KeptLife) {
         self.safety.resume_life(kept);
     }

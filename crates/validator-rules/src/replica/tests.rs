@@ -9,7 +9,7 @@ mod weight;
 use super::*;
 use crate::{Disk, Identity, Restore, tuning::replica::STAKE_ADDRESSES, weight::entry_weight};
 use lantern_protocol::{
-    wire::{Report, ReportedLock},
+    wire::{LifeReport, LifeStage, Report, ReportedLock},
     *,
 };
 use lantern_safety::{CertifiedEntry, Hints, Known, Permit, Replay, Row, SHARDS, Setup};
@@ -93,7 +93,7 @@ fn start(accounts: &[Account], log: &[Record]) -> Replica {
         me: 0,
         feed: Feed::new(hasher.clone(), LogIndex(0), 0),
         hasher,
-        safety: replay.finish(NOW.wall),
+        safety: replay.finish(),
         indexes,
         snapshot: None,
         parked_limit: 1 << 20,
@@ -199,15 +199,27 @@ fn adopt(
     held: impl IntoIterator<Item = impl Into<ReportedLock>>,
 ) {
     let held = held.into_iter().map(Into::into).collect();
-    let report = Report {
+    let page = Report {
         position: Position::default(),
         held,
-        more: false,
+        more: true,
         yours: None,
     };
-    replica
-        .adopt_report(replica.safety().question(peer), &report, report.position)
-        .unwrap();
+    let report = LifeReport {
+        life: Life::ZERO,
+        stage: LifeStage::Voting,
+        floors: Default::default(),
+        turn: 0,
+        roster: None,
+        page,
+    };
+    if replica.safety.life().is_none() {
+        replica.claim_life();
+        take_records(replica);
+        replica.on_synced(replica.safety.wal().end());
+    }
+    let question = replica.safety.report_question(peer, report.stage).unwrap();
+    (replica.adopt_life_report(question, &report, report.page.position)).unwrap();
 }
 
 fn rows(replica: &Replica) -> Vec<Account> {

@@ -92,7 +92,7 @@ impl Pusher {
                 page,
                 barriers: whole.clone(),
             });
-            let reply = match parts.is_empty() || subscriber.to.version < 6 {
+            let reply = match parts.is_empty() {
                 true => Reply::Pushed(pushed),
                 false => Reply::PushedParts(pushed, parts.clone()),
             };

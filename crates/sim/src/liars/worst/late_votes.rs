@@ -2,7 +2,7 @@
 //!
 //! A gateway that sizes its window by the network's delay takes a validator's latest vote, less the queue that it next
 //! claims, as a sample of that delay. So the liar keeps a few batches unanswered, and refuses a suitably old one just
-//! before each status. A backlog then waits at validators, where light clients cannot pass it and fences catch it.
+//! before each status. A backlog then waits at validators, where light clients cannot pass it and floors catch it.
 
 use super::{Mouth, To};
 use lantern_protocol::{Header, Millis, Shortfall, SignedBatch, wire::VoteRefusal};
