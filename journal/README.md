@@ -199,6 +199,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [An emulated wide area](decisions/an-emulated-wide-area.md) | The lab delays and loses real packets, and times real SDK wallets and merchants. | Holds |
 | [The shop's last wrong answers](decisions/the-shops-last-wrong-answers.md) | A real network needs the send log in a table. The shop says when it does not know. | Holds |
 | [Call-offs](decisions/call-offs.md) | A payout is `cancelled` only once a transfer that names it is on the ledger. | Holds |
+| [What a closed lane may hide](decisions/what-a-closed-lane-may-hide.md) | After a loss, the treasury neither signs nor calls off what a contested lane could fund. | Holds |
 | [A shop that is far or busy](decisions/a-shop-that-is-far-or-busy.md) | Shared writes for links, shared reads for small payouts, and fewer round trips to the books. | Partly holds |
 | [Screening in the merchant service](decisions/screening-in-the-shop.md) | A refused payout is called off, and a held deposit stays unmatched. | Partly holds |
 | [The states of deposits and payouts](decisions/states-of-deposits.md) | A verdict is a stored fact, one gate demands it, and a line of a statement is written once. | Holds |

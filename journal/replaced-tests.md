@@ -2182,3 +2182,11 @@ In "Give each deposit and payout a state, and one gate".
 | The seeds of version 1, and of the switch | Deleted. `traps/switched.rs` and `keepers.rs` start from a network that has switched |
 | `old_stores.rs` | Each old store must first be refused, untouched, and then opens whole. Stores 2 to 5 have no peer to admit them, so `genesis balances` now shows their balances. Store 6 is raised to 7, where it had to stay 6 |
 | The outside check's `-upgrade-from` | It starts from 0.3.0, so `roster-version` is gone. The old wallet now also pays with `--direct`, vouches are on, and call-offs are not excused |
+## An account's first run begins with a proof
+
+Commit "Pay no request that a hidden transfer may pay". Not yet judged by another model. [Z5816](bugs/Z5816-an-accounts-first-run-is-paid-twice.md) moves a first run of several payouts on by one slot.
+
+| Test | Change |
+|---|---|
+| `a_payout_that_a_written_off_slot_made_void_is_not_signed_again` | Its slots and its base are one higher. It asserts the same |
+| `an_indexer_that_pages_slowly_for_ever_holds_up_no_other_source` | The first of its 200 payouts is paid alone, so that the slot which it asserts stays the same |

@@ -963,7 +963,14 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5301](Z5301-a-validator-that-shuns-never-recovers.md) | 2 | A validator that shuns a seat does not come back from a reboot | Fixed |
 | [Z6003](Z6003-honest-keys-shorten-a-forged-receipt.md) | 1 | Honest keys in office sign a short receipt for a transfer that never settled | Fixed |
 | [Z4881](Z4881-no-pruning-while-an-anchor-is-down.md) | 3 | A validator outgrows its disk budget while its anchor is down | Open |
+| [Z5306](Z5306-a-shop-that-goes-back.md) | 3 | A shop that goes back to 0.2.0 sends a `cancelling` payout | Fixed |
+| [Z5703](Z5703-a-url-with-a-port-and-no-host.md) | 3 | A PostgreSQL URL with a port and no host is refused | Fixed |
+| [Z5808](Z5808-a-contested-call-off-never-ends.md) | 2 | A contested call-off leaves its payout `cancelling` for good | Fixed |
 | [Z5811](Z5811-an-ended-statement-after-a-loss.md) | 1 | After a loss, an ended statement lacks its lines, with status 200 | Fixed |
+| [Z5813](Z5813-a-follower-misses-payouts-after-a-restore.md) | 1 | After a restore of the books, a follower of `payouts?after=` misses withdrawals | Fixed |
+| [Z5814](Z5814-open-lane-lets-an-unseen-transfer-in.md) | 1 | `open-lane` does not shut out an unseen transfer | Fixed |
+| [Z5815](Z5815-cancelled-with-no-call-off.md) | 1 | A withdrawal is `cancelled` with no call-off, and is paid later | Fixed |
+| [Z5816](Z5816-an-accounts-first-run-is-paid-twice.md) | 1 | An account's first run can be paid twice | Fixed |
 | [Z5817](Z5817-a-slow-clock-leaves-a-period-open.md) | 1 | With a clock that is a few seconds slow, an ended statement changes | Fixed |
 | [Z5614](Z5614-rows-with-no-yes-are-paid.md) | 1 | A payout pays rows that were not approved | Fixed |
 | [Z5217](Z5217-padded-thousands-are-paid-as-units.md) | 1 | A payout pays `001,250` as 1.25 | Fixed |
@@ -1061,3 +1068,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Open |
 | [Z7003](Z7003-a-restored-store-claims-its-anchor-again.md) | 2 | An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less | Open |
 | [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Open |
+| [Z6004](Z6004-a-hidden-payout-is-paid-twice.md) | 1 | After a loss and a contest, a withdrawal is paid twice, and a cancelled one is paid | Fixed |

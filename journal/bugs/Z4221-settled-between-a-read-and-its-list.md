@@ -10,6 +10,10 @@
 
 **What is left,** by argument only. The payer delivers its receipt to one honest voter, which is cut off from its peers through both rounds. A gateway takes its lists from that one, and its reads from others, and every gateway hides the payment.
 To end it, a validator would hold its list until a quorum had followed its feed. It cannot tell that today, since a poll says how far a peer has listed, and not how far it has fetched.
-`refund_late`'s check of a cancellation still makes one read and one list.
 
-**Test.** `a_payment_that_settles_between_a_read_and_its_list_is_not_passed_over`, in [`proofs.rs`](../../crates/merchant/tests/service/proofs.rs). What is left has none.
+Since `6b8a55a2`, `refund_late`'s check of a cancellation makes both rounds too. For the rest we weighed two more cures, and built neither:
+
+- **The later read's witnesses must have signed the list.** That is too little. The cut-off voter can be a witness, and the median then drops its figure.
+- **A quorum must each have listed, and later shown nothing lacking.** That is safe. But gateways give only the first quorum's answers to a read, so one quick liar could keep every invoice from expiring. It needs reads that give every validator's answer.
+
+**Test.** `a_payment_that_settles_between_a_read_and_its_list_is_not_passed_over`, in [`proofs.rs`](../../crates/merchant/tests/service/proofs.rs). The next two are for what is left, which is expected to fail, and for a cancellation.

@@ -82,9 +82,11 @@ A second reader, which is a model, [accepted this proof for a part](../runs/chec
 ## What is left
 
 With [call-offs](../decisions/call-offs.md), the service gives up the first premise of that proof: it holds a payout at once, and says `cancelled` only once the ledger has that. `a_cancellation_holds_though_a_trusted_disk_goes_back` was expected to fail, and now passes.
-Every record must go back, and then one of these must happen too. None has a test.
+Every record must go back, and then the second or third of these must happen too. Neither has a test.
 
-1. **The call-off's receipt is gone, and an operator writes it off.** The books then never learn what it named. They halt, and the guide says to cancel again before resuming.
+1. **The call-off's receipt is gone, and an operator writes it off.** This is mended since `6b8a55a2`. A call-off is also a payment to the account. If the books have that, they learn from it what was cancelled, and send another.
+   If they may lack any payment, every payout needs approval until the write-off's line is closed. We first asked for approval after every write-off, and six tests showed that this stops payouts which nothing can have cancelled.
+   Its test is the last in `pruned.rs`. It costs a write-off one more read, and one pass over the payments.
 2. **The snapshot has the service's memory, and it signs on a read from before the call-off.** It must be given that read again, by a gateway that kept it, or have had it in hand. Its run then begins at a slot that is taken, but goes on beyond that.
-   The call-off queues behind all older payouts, so the same read with the same requests gives no run that reaches further. But requests or approvals that come after the restore can lengthen it. To fill all 4,096 slots that a run can have would close this, for 4,096 transfers at each cancellation.
+   The call-off queues behind all older payouts, so the same read with the same requests gives no run that reaches further. But requests or approvals that come after the restore can lengthen it. To fill all 4,096 slots that a run can have would close this, for 4,096 transfers at each cancellation. To drop reads when the clock jumps would not, since a resumed machine's clock may be set only later.
 3. **Release 0.2.0 cancelled it,** and so sent no call-off.

@@ -13,6 +13,10 @@ The permit to vote again would have needed no disk. But a validator has none aft
 
 **The cost.** A true receipt from before a change of keys can be shortened only while a quorum remembers where its slot settled, which is for the latest few million slots. The long receipt still verifies.
 
+**The shop's half.** A shop took the long receipt too. It now sets aside a closed committee's receipt for an invoice that was made after it learnt of the change, delivers it, and counts it once a read shows that the books lack so much.
+That costs such a payment about 4 s, and each write of invoices one query, once keys have changed. Older invoices and deposit links still take any committee's receipt. A read shows only a sum, so a true payment that every gateway hides could bear out a forged one.
+Its test is the last in `cli/tests/keys.rs`.
+
 **What is left.** A forged receipt for a slot that has not settled does settle, and can then be shortened. That is Z4804.
 
 **The test** is `honest_keys_shorten_only_the_receipt_that_settled`, in `sim/tests/traps/retired.rs`.

@@ -9,7 +9,7 @@ use harness::{
 };
 use lantern_client::{Client, History};
 use lantern_node::Config;
-use lantern_protocol::Receipt;
+use lantern_protocol::{Batch, Certificate, InclusionBuilder, Receipt, Transfer, Vote};
 use serde_json::{Value, json};
 use std::{fs, net::TcpStream, process::Stdio, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -237,4 +237,66 @@ fn no_key_is_changed_while_the_others_could_not_pay_without_it() {
     net.run("roster draft seat.json").ok();
     net.run(&format!("roster approve roster.json {}", config(1)))
         .fails("only 2 of the validators that keep their keys");
+}
+
+/// Z6003. The founders' keys sign two receipts after the change: one for a slot that another transfer has, and one that settles.
+#[tokio::test]
+async fn a_shop_counts_a_closed_committees_receipt_for_a_new_invoice_only_once_a_read_bears_it_out()
+{
+    let net = Net::start("--gateways 1");
+    let (listen, bob) = (reserve_address(), net.address("bob"));
+    change_key(&net, 1, 3, "", [0, 1, 2]);
+    net.run(&format!(
+        "merchant init --name Shop --account {bob} --listen {listen}"
+    ))
+    .ok();
+    let config = lantern_merchant::Config::load(&net.path("merchant.toml")).unwrap();
+    let mut service = net.command("merchant");
+    let _service = Process::spawn(service.stdout(Stdio::null()).stderr(Stdio::null()));
+    eventually("it listens", || TcpStream::connect(listen).is_ok());
+    let (alice, elsewhere) = (net.address("alice"), net.address("shop"));
+    net.run(&format!("pay {elsewhere} 1")).ok();
+
+    let http = reqwest::Client::new();
+    let call = async |path: &str, body: Option<Value>| {
+        let url = format!("http://{listen}/v1/{path}");
+        let request = body.map_or(http.get(&url), |body| http.post(&url).json(&body));
+        let answer = request.bearer_auth(&config.api_key).send().await.unwrap();
+        answer.json::<Value>().await.unwrap()
+    };
+    let mut paths = Vec::new();
+    for (sequence, amount) in [(0, 900), (1, 500)] {
+        let invoice = call("invoices", Some(json!({ "amount": amount.to_string() }))).await;
+        let id = invoice["id"].as_str().unwrap();
+        let transfer = Transfer {
+            sender: alice,
+            sequence,
+            recipient: bob,
+            amount,
+            reference: id.parse().unwrap(),
+        };
+        let issued = invoice["created_at"].as_u64().unwrap();
+        let batch = Batch::new(issued, vec![transfer], <_>::default()).unwrap();
+        let header = batch.header();
+        let vote = |voter| {
+            let path = net.path(&format!("localnet/validators/{voter}/validator.key"));
+            let key = lantern_net::KeyFile::load(&path).unwrap().key();
+            Vote::new(net.network(), voter, &key, &header, Vec::new())
+        };
+        let votes = [1, 2, 3].map(vote).into();
+        let receipt = Receipt {
+            inclusion: InclusionBuilder::new(&batch).inclusion(0),
+            certificate: Certificate { header, votes },
+        };
+        let answer = call("receipts", Some(json!(receipt))).await;
+        assert_eq!(answer["code"], "catching_up", "{answer}");
+        paths.push(format!("invoices/{id}"));
+    }
+
+    let until = Instant::now() + PATIENCE;
+    while call(&paths[1], None).await["status"] != "paid" {
+        assert!(Instant::now() < until, "the true payment never counts");
+        sleep(Duration::from_millis(200)).await;
+    }
+    assert_eq!(call(&paths[0], None).await["received"], "0");
 }

@@ -489,3 +489,18 @@ fn a_later_lanes_stake_is_bought_again_where_it_lasts() {
         exchange.net.balance(exchange.lane(0).stake_address()) == 50
     });
 }
+
+/// Z5808.
+#[test]
+fn a_call_off_that_meets_a_deadlock_is_sent_again_in_the_next_lane() {
+    let exchange = Exchange::open();
+    let next = exchange.paid("first", 100)["sequence"].as_u64().unwrap() + 1;
+    let unwanted = exchange.withdraw("unwanted", 2 * FUNDS);
+    exchange.payout_once(&unwanted, "awaiting_funds");
+    let [one, other] =
+        [300, 400].map(|amount| exchange.by_hand(next, exchange.net.address("shop"), amount));
+    exchange.plant("bob", &[one, one, other, other]);
+    let answer = exchange.post(&format!("payouts/{unwanted}/cancel"), "k", json!({}));
+    assert_eq!(answer["status"], "cancelled");
+    exchange.assert_paid_and_balanced(100);
+}

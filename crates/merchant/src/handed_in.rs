@@ -2,7 +2,7 @@
 //! spent until validators hold it, so it is kept from before it counts until it has been delivered.
 //! A receipt that the books have set aside is kept in the same way, until they have counted it too.
 
-use crate::{Error, Merchant, records::Payment};
+use crate::{Error, Merchant, reconcile::unexplained, records::Payment};
 use lantern_protocol::{Bundle, Invalid, Receipt, Verified};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -46,6 +46,32 @@ impl Merchant {
         Ok(!known.is_empty())
     }
 
+    /// As [`Self::count_receipt`], for one that has been delivered and did not count. `lack` is what this round's read has
+    /// shown the books to lack, if it has been made.
+    async fn count_if_borne_out(
+        &self,
+        receipt: &Receipt,
+        lack: &mut Option<u128>,
+    ) -> Result<bool, Error> {
+        if !self
+            .books
+            .awaits_read(&self.check_receipt(receipt).await?)
+            .await?
+        {
+            return Ok(false);
+        }
+        let lack = match lack {
+            Some(lack) => lack,
+            None => lack.insert(unexplained(self).await?),
+        };
+        let Some(rest) = lack.checked_sub(receipt.transfer().amount.into()) else {
+            return Ok(false);
+        };
+        *lack = rest;
+        self.books.bear_out(receipt.transfer()).await?;
+        self.count_receipt(receipt).await
+    }
+
     /// Records `receipt`, and delivers it, or else sees to it that it will be.
     pub(crate) async fn take_receipt(&self, receipt: &Receipt) -> Result<Payment, Error> {
         self.check_receipt(receipt).await?;
@@ -66,14 +92,16 @@ impl Merchant {
 /// Delivers the receipts that were kept.
 pub async fn deliver(merchant: Arc<Merchant>) -> Result<(), Error> {
     loop {
-        let mut id = String::new();
+        let (mut id, mut lack) = (String::new(), None);
         while let Some(row) = merchant.books.next_undelivered(&id).await? {
             id.clone_from(&row.id);
             let delivery = async {
                 let receipt = row.receipt()?;
                 let is_counted = merchant.count_receipt(&receipt).await;
                 merchant.client.deliver(&receipt).await?;
-                is_counted
+                Ok::<_, Error>(
+                    is_counted? || merchant.count_if_borne_out(&receipt, &mut lack).await?,
+                )
             };
             match delivery.await {
                 Ok(true) => merchant.books.note_delivered(&id).await?,

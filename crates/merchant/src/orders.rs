@@ -102,8 +102,10 @@ impl Merchant {
     ) -> Result<Payout, Error> {
         caller.needs(&[Scope::Approve])?;
         let payout: Payout = self.look_up(id).await?;
-        let is_repeat = payout.vouched_as.is_some() && self.books.twin_of(&payout).await?.is_none();
-        if payout.written_off_at.is_some() || is_repeat {
+        let is_word = payout.vouched_as.is_some() || self.books.is_about_hidden(&payout).await?;
+        if payout.written_off_at.is_some()
+            || (is_word && self.books.twin_of(&payout).await?.is_none())
+        {
             return Ok(self.vouch(caller, &[payout.id], paid).await?.remove(0));
         }
         self.books
@@ -175,7 +177,7 @@ impl Merchant {
         let Resuming::MustClose(lane) = self.books.resume(basis).await? else {
             return Ok(());
         };
-        self.open_lane(lane).await?;
+        self.open_lane_at_once(lane).await?;
         match self.books.resume(basis).await? {
             Resuming::Done => Ok(()),
             Resuming::MustClose(_) => Err(Error::CatchingUp),

@@ -34,6 +34,10 @@ const ID_PREFIX: [u8; 4] = [0x9a, 0x70, 0x07, 0x1d];
 const UNAPPROVED: &str = "a transfer that was written off may have paid it, and a second key must say whether it did, \
     before it can be approved";
 
+/// The problem of a discovered payout whose transfer has moved no money.
+const UNCLAIMED: &str =
+    "its transfer has lost, and the books have forgotten its request: repeat that, or cancel it";
+
 /// Why money leaves the account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
@@ -311,6 +315,13 @@ impl Payout {
     /// A copy whose transfer can never move money. What the books did not ask for, they do not sign again.
     pub(crate) fn released(&self) -> Self {
         match self.kind {
+            // It has a request's id, and nobody has called that off.
+            PayoutKind::Discovered if self.id == self.reference => Self {
+                resolved_below: self.sequence.map(|slot| slot + 1),
+                ..self
+                    .unsigned()
+                    .held_in(PayoutStatus::AwaitingApproval, UNCLAIMED)
+            },
             PayoutKind::Discovered | PayoutKind::Upkeep => {
                 self.unsigned().moved_to(PayoutStatus::Cancelled)
             }

@@ -5,7 +5,10 @@
 //! bring it, a search starts at gateways and indexers, and what that does not find is reported as missing. An invoice expires
 //! only after a read that began past its deadline has been through this. `books/reconciling.rs` says which stay open even then.
 
-use crate::{Error, Merchant, earlier_receipts, feed, history, proof::Proof, records::Totals};
+use crate::{
+    Error, Merchant, books::Comparison, earlier_receipts, feed, history, proof::Proof,
+    records::Totals,
+};
 use futures_util::future::join;
 use lantern_protocol::Reference;
 use std::{
@@ -83,10 +86,38 @@ pub async fn check_cancellations(merchant: &Merchant, invoices: &[Reference]) ->
     if unproved.is_empty() {
         return Ok(());
     }
+    let mut comparison = compare(merchant, true).await?;
+    // A payment may settle between a flagged read and its list. The next read counts it.
+    if comparison.undecided.is_some() {
+        let mut list = Default::default();
+        comparison.allow_for(&mut list);
+        comparison = compare(merchant, true).await?;
+        comparison.allow_for(&mut list);
+    }
+    (merchant.books.judge_cancellations(&unproved, &comparison)).await
+}
+
+/// What a new read shows the books to lack for certain, once the feeds have had time to bring it.
+pub async fn unexplained(merchant: &Merchant) -> Result<u128, Error> {
+    Ok(compare(merchant, false).await?.missing())
+}
+
+/// Whether a new read leaves it open that the account was paid something which the books do not list.
+pub async fn may_lack_payments(merchant: &Merchant) -> Result<bool, Error> {
+    let comparison = compare(merchant, false).await?;
+    let Totals {
+        opening_balance,
+        counted_twice,
+        ..
+    } = comparison.before;
+    Ok(comparison.lack.at_most > 0 || counted_twice < opening_balance)
+}
+
+/// Compares the books with a new read, outside the usual rounds.
+async fn compare(merchant: &Merchant, judges_any: bool) -> Result<Comparison, Error> {
     let mut proof = Proof::begin(merchant).await?;
     is_brought(&mut proof, FEED_TIMEOUT).await?;
-    let comparison = proof.end(true).await?;
-    (merchant.books.judge_cancellations(&unproved, &comparison)).await
+    proof.end(judges_any).await
 }
 
 /// The same, for a caller who waits. What this gives up, `late_refunds.rs` does once a quorum answers.

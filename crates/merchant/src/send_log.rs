@@ -47,6 +47,8 @@ use std::{
 use tokio::{sync::Mutex, task::spawn_blocking};
 
 const ID: &str = "id";
+/// What follows the name in that file. It is not UTF-8, so that releases which would misread the entries refuse the log.
+const VERSION: [u8; 2] = [0xff, 1];
 const RUN: &str = "last-run";
 /// Says which file `id` was when the log was last used. A copy of the folder has another.
 const ORIGINAL: &str = "original";
@@ -122,6 +124,7 @@ impl SendLog {
                 }
             }
             let mut log = Self::load(&folder, witnesses)?;
+            stamp(&folder)?;
             match log.verdict {
                 Verdict::Whole => log.witness = log.new_witness()?,
                 Verdict::Old => log.mend()?,
@@ -139,7 +142,7 @@ impl SendLog {
 
     fn load(folder: &Path, witnesses: Witnesses) -> io::Result<Self> {
         let name = folder.file_name().unwrap_or_default().display();
-        let instance = format!("{name}-{}", fs::read_to_string(folder.join(ID))?);
+        let instance = format!("{name}-{}", read_id(folder)?);
         let was_witnessed = folder.join(WITNESSED).exists();
         let before = witnesses.testimony(&instance);
 
@@ -618,6 +621,26 @@ fn identity(folder: &Path) -> io::Result<Vec<u8>> {
         .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     let identity = made.map_or(file.ino().into(), |made| made.as_nanos());
     Ok(identity.to_string().into())
+}
+
+/// The name in the file `id`, unless a later release has stamped it.
+fn read_id(folder: &Path) -> io::Result<String> {
+    let bytes = fs::read(folder.join(ID))?;
+    let name = [&VERSION[..], &VERSION[..1]]
+        .iter()
+        .find_map(|it| bytes.strip_suffix(*it));
+    String::from_utf8(name.unwrap_or(&bytes).into())
+        .map_err(|_| io::Error::other("a later release has written it"))
+}
+
+/// Marks the log as this release's. The file stays the same one, since another would be taken for a copy.
+fn stamp(folder: &Path) -> io::Result<()> {
+    if fs::read(folder.join(ID))?.ends_with(&VERSION) {
+        return Ok(());
+    }
+    let file = File::options().write(true).open(folder.join(ID))?;
+    file.write_all_at(&VERSION, read_id(folder)?.len() as u64)?;
+    file.sync_all()
 }
 
 /// `run`, and then its hash.

@@ -48,8 +48,14 @@ impl FromStr for Servers {
         let mut urls = Vec::new();
         for tail in one_for_each_host(tail)? {
             urls.extend(hosts.split(',').map(|host| match host {
-                // A web URL cannot have a user and no host.
-                "" if !user.is_empty() => format!("postgres://{}", with_user(&tail, user)),
+                // A web URL cannot have a user or a port, and no host.
+                _ if host.is_empty() || host.starts_with(':') => {
+                    let port = host.trim_start_matches(':');
+                    format!(
+                        "postgres://{}",
+                        with_user(&with_first(&tail, "port", port), user)
+                    )
+                }
                 _ => format!("postgres://{user}{host}{tail}"),
             }));
         }
@@ -60,11 +66,19 @@ impl FromStr for Servers {
 
 /// A URL's `tail`, with its `NAME:PASSWORD@` as the first settings.
 fn with_user(tail: &str, user: &str) -> String {
-    let user = user[..user.len() - 1]
-        .replace('&', "%26")
-        .replace('=', "%3D");
+    let user = user.strip_suffix('@').unwrap_or(user);
+    let (name, password) = user.split_once(':').unwrap_or((user, ""));
+    with_first(&with_first(tail, "password", password), "user", name)
+}
+
+/// A URL's `tail`, with `value` as its first setting, unless that is empty.
+fn with_first(tail: &str, name: &str, value: &str) -> String {
+    if value.is_empty() {
+        return tail.into();
+    }
+    let value = value.replace('&', "%26").replace('=', "%3D");
     let (path, query) = tail.split_once('?').unwrap_or((tail, ""));
-    let settings = format!("user={}&{query}", user.replacen(':', "&password=", 1));
+    let settings = format!("{name}={value}&{query}");
     format!("{path}?{}", settings.trim_end_matches('&'))
 }
 
@@ -276,5 +290,19 @@ fn the_settings_may_name_the_hosts_as_for_psql() {
         "host=a&port=1,2",
     ] {
         assert_eq!(name(&format!("postgres:///d?{lists}")), None, "{lists}");
+    }
+}
+
+/// Bug Z5703.
+#[test]
+fn a_url_may_have_a_port_and_no_host() {
+    for user in ["", "u@", "u:p@"] {
+        for host in ["hostaddr=127.0.0.1", "host=a", "host=/run/pg"] {
+            let name = |url: String| url.parse::<Servers>().map(|it| it.name()).unwrap();
+            assert_eq!(
+                name(format!("postgres://{user}:7/d?{host}")),
+                name(format!("postgres://{user}/d?{host}&port=7"))
+            );
+        }
     }
 }

@@ -8,10 +8,10 @@
 //! again, or its request if that is repeated later. A call-off queues behind every older payout, so it also takes
 //! the last slot of any run in which its payout could have stood.
 
-use super::{payout_write::PayoutWrite, sql};
-use crate::{Error, Payout, PayoutKind, PayoutStatus};
+use super::{fillers::filler_id, payout_write::PayoutWrite, sql, upkeep::proof_id};
+use crate::{Error, Payout, PayoutKind, PayoutStatus, records::Payment};
 use lantern_protocol::Reference;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 /// Whether `payout` is yet to be paid, and has no transfer.
 fn is_waiting(payout: &Payout) -> bool {
@@ -55,6 +55,29 @@ impl PayoutWrite<'_> {
             }
         }
         self.has_unheeded = false;
+        Ok(())
+    }
+
+    /// Learns which call-offs had the `settled` slots, whose receipts are gone, from the books' own payments. Each is taken for
+    /// one that has lost its slot. So its payout is `cancelling`, now or when it is asked for again, and gets another.
+    pub(super) async fn recall_call_offs(&mut self, settled: &[Range<u64>]) -> Result<(), Error> {
+        let account = self.treasury.id;
+        let clause = "WHERE sender = $1 AND amount = '1'";
+        let mut units: Vec<Payment> =
+            sql::select(&mut self.inner.db, clause, &[account.to_string().into()]).await?;
+        units.retain(|unit| {
+            let (slot, id) = (unit.slot().sequence, unit.reference);
+            let is_plain = [proof_id(slot), filler_id(slot)].contains(&id);
+            Payout::is_id(id) && !is_plain && settled.iter().any(|it| it.contains(&slot))
+        });
+        let ids = Vec::from_iter(units.iter().map(|unit| unit.reference));
+        let known = self.by_id(&ids).await?;
+        for id in ids {
+            if self.latest(id).or(known.get(&id)).is_none() {
+                let unit = Payout::new(id, PayoutKind::Upkeep, account, 1, self.inner.now);
+                self.save(None, unit.moved_to(PayoutStatus::Cancelled));
+            }
+        }
         Ok(())
     }
 

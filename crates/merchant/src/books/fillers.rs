@@ -17,12 +17,12 @@ use lantern_protocol::{MAX_RUN, Reference};
 const FILL_BELOW: &str = "fill below";
 
 /// Every instance signs the same bytes for a slot's filler.
-fn id_for(slot: u64) -> Reference {
+pub(super) fn filler_id(slot: u64) -> Reference {
     Payout::id_of(PayoutKind::Upkeep, &format!("filler {slot}"))
 }
 
 pub(super) fn is_filler(payout: &Payout) -> bool {
-    payout.kind == PayoutKind::Upkeep && payout.sequence.map(id_for) == Some(payout.id)
+    payout.kind == PayoutKind::Upkeep && payout.sequence.map(filler_id) == Some(payout.id)
 }
 
 impl PayoutWrite<'_> {
@@ -38,6 +38,7 @@ impl PayoutWrite<'_> {
     /// Gives fillers every slot that a lost log may have signed for.
     pub async fn begin_filling(&mut self) -> Result<(), Error> {
         let end = self.treasury.next_sequence + MAX_RUN as u64;
+        self.inner.note_fence(self.treasury.next_sequence).await?;
         self.inner.raise(FILL_BELOW, end.into()).await
     }
 
@@ -50,7 +51,7 @@ impl PayoutWrite<'_> {
         let cap = self.inner.books.cap_in_flight(available);
         let most = cap.clamp(1, MAX_RUN as u128).min(available);
         let (account, now) = (self.treasury.id, self.inner.now);
-        let filler = |slot| Payout::new(id_for(slot), PayoutKind::Upkeep, account, 1, now);
+        let filler = |slot| Payout::new(filler_id(slot), PayoutKind::Upkeep, account, 1, now);
         Ok(Some(slots.take(most as usize).map(filler).collect()))
     }
 }

@@ -23,6 +23,7 @@ impl Books {
         orders: &[Order],
     ) -> Result<Vec<Result<Invoice, Error>>, Error> {
         let mut write = self.write().await?;
+        write.note_committee().await?;
         let awaits_instances = write.awaits_instances();
         let keys: Vec<_> = orders
             .iter()

@@ -153,12 +153,29 @@ impl Books {
             }
         };
         let mut own = write.signed_payouts().await?;
-        let void: Vec<_> = own.extract_if(|transfer, _| is_void(transfer)).collect();
+        // Two call-offs do no harm, so one that is held is sent again. The first is then known as a rival is.
+        let held = own
+            .iter()
+            .filter(|(it, payout)| it.lane().number < top && payout.is_own_unit());
+        let named = Vec::from_iter(held.map(|(_, unit)| Payout::counterpart(unit.id)));
+        let called_off = write.by_id(&named).await?;
+        let is_repeated = |transfer: &Transfer, payout: &Payout| {
+            transfer.lane().number < top
+                && payout.is_own_unit()
+                && called_off.contains_key(&Payout::counterpart(payout.id))
+        };
+        let void: Vec<_> = own
+            .extract_if(|transfer, payout| is_void(transfer) || is_repeated(transfer, payout))
+            .collect();
         void.iter().for_each(|(_, payout)| write.release(payout));
         let slots: Vec<_> = void.iter().map(|(transfer, _)| transfer.sequence).collect();
         sql::delete::<OutboxRow>(&mut write.inner.db, &slots).await?;
 
-        let (rivals, has_rivals) = write.update_rivals(shown, |rival| !is_void(rival)).await?;
+        let given_up = Vec::from_iter(void.iter().map(|&(transfer, _)| transfer));
+        let (rivals, has_rivals) = write
+            .update_rivals(shown, &given_up, |rival| !is_void(rival))
+            .await?;
+        has_news |= write.note_closed_rows(closed, top).await?;
         let known: Known = own.keys().chain(&rivals).copied().collect();
         let held = |row: &Row| {
             let hold = rules.hold(row, &known);
@@ -236,21 +253,23 @@ impl PayoutWrite<'_> {
 
     /// As [`Books::known`]. Also says whether the rivals have changed.
     async fn known(&mut self, shown: &[SignedTransfer]) -> Result<(Known, bool), Error> {
-        let (rivals, has_news) = self.update_rivals(shown, |_| true).await?;
+        let (rivals, has_news) = self.update_rivals(shown, &[], |_| true).await?;
         let own = self.signed_payouts().await?.into_keys();
         Ok((own.chain(rivals).collect(), has_news))
     }
 
-    /// Adds to the rivals, and drops those that are not `alive` or whose slots the books have the winners of. No gateway
+    /// Adds to the rivals what is `shown` or `given_up`, and drops those that are not `alive` or whose slots the books have the winners of. No gateway
     /// can make them forget one. Gives them, and says whether they have changed.
     async fn update_rivals(
         &mut self,
         shown: &[SignedTransfer],
+        given_up: &[Transfer],
         alive: impl Fn(&Transfer) -> bool,
     ) -> Result<(Vec<Transfer>, bool), Error> {
         let before: Vec<Transfer> = note(&mut self.inner.db, RIVALS).await?;
         let all: Known = before
             .iter()
+            .chain(given_up)
             .copied()
             .chain(shown.iter().map(|signed| signed.transfer))
             .collect();
@@ -268,7 +287,8 @@ impl PayoutWrite<'_> {
         }
         rivals.retain(|rival| {
             let holder = holders.get(&rival.sequence);
-            holder.is_none_or(|holder| holder.confirmed_at.is_none() && !holder.is_paid_by(rival))
+            let is_own = |holder: &Payout| holder.is_paid_by(rival) && !given_up.contains(rival);
+            holder.is_none_or(|holder| holder.confirmed_at.is_none() && !is_own(holder))
         });
         let has_news = rivals != before;
         if has_news {

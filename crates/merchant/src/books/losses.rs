@@ -4,7 +4,7 @@
 //! notes the *loss*, which is certain if a witness showed it or an awaited instance was retired. A reboot, a copied log,
 //! a transfer that no log remembers or a log that its tail has mended only makes it possible, and that ends when the operator resumes.
 
-use super::{Books, Comparison, Write, doubts::MENDED, sql};
+use super::{Books, Comparison, Write, doubts::MENDED, lane_notes::lane_of, sql};
 use crate::{
     Error, Invoice, Payout, Status,
     records::{HistoryCursor, Treasury},
@@ -30,6 +30,9 @@ pub struct Loss {
     /// The books lack nothing that was recorded before this time (`periods.rs`).
     #[serde(default)]
     whole_until: Millis,
+    /// The lowest lane in which it may have taken a signature (`hidden.rs`).
+    #[serde(default)]
+    lane: u16,
     /// Whether it, or any before it, was certain.
     is_certain: bool,
     /// Whether the books have since been proved to hold every payment.
@@ -37,7 +40,7 @@ pub struct Loss {
     /// Whether signing has been halted ever since. The treasury's reason cannot tell, since a later one replaces it.
     #[serde(default)]
     is_halted: bool,
-    /// Whether the opening of a lane has been signed since.
+    /// Whether the opening of a lane has been signed since, or fillers have begun.
     #[serde(default)]
     has_opening: bool,
     /// Whether only what another machine did can be lost. The ledger has every payout that has ended there.
@@ -135,7 +138,17 @@ impl Write<'_> {
         if is_new && is_certain {
             self.note_gap(whole_until, noticed_at).await?;
         }
+        let treasury: Treasury = sql::only(&mut self.db).await?;
+        let last_signed = treasury
+            .remembered_below
+            .saturating_sub(1)
+            .max(self.books.config.opening_sequence);
+        let unended = earlier
+            .as_ref()
+            .filter(|loss| loss.is_halted && !loss.has_opening);
+        let lane = lane_of(treasury.next_sequence.min(last_signed));
         let loss = Loss {
+            lane: unended.map_or(lane, |loss| loss.lane.min(lane)),
             noticed_at,
             whole_until,
             is_certain: is_certain || was_certain,
@@ -178,11 +191,14 @@ impl Write<'_> {
         Ok(loss.is_some_and(|loss| loss.is_halted && !loss.has_opening))
     }
 
-    /// Notes that an opening has been signed. Nothing is paid until it, or a higher one, has settled.
-    pub(super) async fn note_opening(&mut self) -> Result<(), Error> {
-        let Some(mut loss) = Loss::read(&mut self.db).await? else {
+    /// Notes that an opening has been signed, or that fillers begin, in books that have every slot below `next`. Nothing is
+    /// paid until those have settled.
+    pub(super) async fn note_fence(&mut self, next: u64) -> Result<(), Error> {
+        let is_unfenced = |loss: &Loss| loss.is_halted && !loss.has_opening;
+        let Some(mut loss) = Loss::read(&mut self.db).await?.filter(is_unfenced) else {
             return Ok(());
         };
+        self.note_lost_signatures(loss.lane, next).await?;
         loss.has_opening = true;
         loss.store(&mut self.db).await
     }

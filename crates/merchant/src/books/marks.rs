@@ -6,6 +6,7 @@ use super::{
     sql,
 };
 use crate::{Error, records::HistoryCursor};
+use std::collections::HashMap;
 
 impl Books {
     /// The mark `name`, which begins at zero.
@@ -26,6 +27,16 @@ impl Books {
 }
 
 impl Write<'_> {
+    /// Those of the marks with `names` that have been raised.
+    pub(super) async fn marks(
+        &mut self,
+        names: Vec<String>,
+    ) -> Result<HashMap<String, u128>, Error> {
+        let rows = sql::find::<HistoryCursor>(&mut self.db, "id", &names).await?;
+        let parse = |row: HistoryCursor| Some((row.id, row.cursor.parse().ok()?));
+        Ok(rows.into_iter().filter_map(parse).collect())
+    }
+
     /// Sets `marks`, none of which has been set before.
     pub(super) async fn set_marks(&mut self, marks: Vec<(String, u128)>) -> Result<(), Error> {
         let mut rows = Vec::new();

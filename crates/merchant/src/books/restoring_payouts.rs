@@ -17,11 +17,22 @@ fn progress(payout: &Payout) -> impl Ord + use<> {
         PayoutStatus::Signed => (1, payout.sequence, 3),
         PayoutStatus::Cancelled => (1, payout.resolved_below, 2),
         PayoutStatus::Cancelling => (1, payout.resolved_below, 1),
-        _ if payout.vouched_as.is_some() => (1, payout.resolved_below, 0),
+        _ if payout.resolved_below.is_some() => (1, payout.resolved_below, 0),
         _ => (0, None, 0),
     };
     let (approved, claimed) = (payout.approved_by.is_some(), payout.requested_by.is_some());
     (stage, payout.resolved_below, approved, claimed)
+}
+
+/// What nobody asked for matters only for the slot that it holds, unless it is an automatic sweep, was cancelled, or awaits
+/// its request.
+fn is_kept(payout: &Payout) -> bool {
+    use PayoutStatus::*;
+    let is_sweep = payout.kind == PayoutKind::Sweep && payout.reference == payout.id;
+    payout.requested_by.is_some()
+        || payout.sequence.is_some()
+        || is_sweep
+        || matches!(payout.status, Cancelling | Cancelled | AwaitingApproval)
 }
 
 impl PayoutWrite<'_> {
@@ -47,13 +58,10 @@ impl PayoutWrite<'_> {
             _ => payout,
         };
         let mut logged: Vec<_> = logged.into_iter().map(without_signature).collect();
-        // What nobody asked for matters only for the slot that it holds, unless it is an automatic sweep, or was cancelled.
-        logged.retain(|payout| {
-            let is_cancelled =
-                [PayoutStatus::Cancelling, PayoutStatus::Cancelled].contains(&payout.status);
-            let is_sweep = payout.kind == PayoutKind::Sweep && payout.reference == payout.id;
-            payout.requested_by.is_some() || payout.sequence.is_some() || is_cancelled || is_sweep
+        let dropped = latest(logged.extract_if(.., |it| !is_kept(it)).collect(), |it| {
+            it.id
         });
+        self.keep_places(&Vec::from_iter(&dropped)).await?;
         logged.sort_by_key(progress);
         let mut logged = latest(logged, |payout| payout.id);
         logged.sort_by_key(|payout| (payout.kind == PayoutKind::Discovered, payout.sequence));

@@ -32,16 +32,21 @@ pub(super) async fn twin_of(
     payout: &Payout,
 ) -> Result<Option<Payout>, Error> {
     let discovered = discovered_like(db, std::slice::from_ref(payout)).await?;
-    let is_twin = |twin: &Payout| payout.is_cancellable() && may_have_paid(twin, payout);
+    let is_waiting = payout.is_cancellable() || payout.status == PayoutStatus::Cancelling;
+    let is_twin = |twin: &Payout| is_waiting && may_have_paid(twin, payout);
     Ok(discovered.into_iter().find(is_twin))
 }
 
 /// Whether `discovered` could be the transfer of `payout`, and nobody has resolved that it is not. A
 /// transfer with a reference of the caller's choice does not say which request it paid.
 pub(super) fn may_have_paid(discovered: &Payout, payout: &Payout) -> bool {
-    discovered.status != PayoutStatus::Cancelled
+    // To ask for a cancellation resolves nothing.
+    let is_unresolved = payout.status == PayoutStatus::Cancelling && payout.vouched_as.is_none();
+    // Two call-offs do no harm.
+    !payout.is_own_unit()
+        && discovered.sequence.is_some()
         && discovered.reference == payout.reference
         && discovered.recipient == payout.recipient
         && discovered.amount == payout.amount
-        && discovered.sequence >= payout.resolved_below
+        && (is_unresolved || discovered.sequence >= payout.resolved_below)
 }

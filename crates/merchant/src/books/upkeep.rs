@@ -3,12 +3,24 @@
 //! A deadlock holds the whole run behind it for good. So a run's value is capped, and a process that may not know all
 //! that the key has signed first *proves its slot* with a payment of one unit to itself.
 
-use super::{Books, lane_notes::lane_of, payout_write::PayoutWrite};
+use super::{
+    Books,
+    lane_notes::{lane_of, note},
+    payout_write::PayoutWrite,
+};
 use crate::{Error, Payout, PayoutKind, PayoutStatus};
-use lantern_protocol::{Address, Lane, SignedTransfer};
+use lantern_protocol::{Address, Lane, Reference, SignedTransfer};
 
 /// By default, a run takes at most one part in so many of what the account can spend.
 const PARTS_IN_FLIGHT: u128 = 10;
+
+/// The mark for the lowest lane in which the operator lets payouts be signed.
+const LEAST_LANE: &str = "least lane";
+
+/// Every instance signs the same bytes for a slot's proof.
+pub(super) fn proof_id(slot: u64) -> Reference {
+    Payout::id_of(PayoutKind::Upkeep, &format!("proof {slot}"))
+}
 
 impl Books {
     /// Whether a run may be signed without first proving its slot.
@@ -54,10 +66,17 @@ impl Books {
         write.put_in_outbox(&[signed]).await?;
         write.log_outbox().await?;
         if signed.transfer.is_opening() {
-            write.inner.note_opening().await?;
+            write.inner.note_fence(write.treasury.next_sequence).await?;
         }
         write.commit().await?;
         Ok(true)
+    }
+
+    /// Has nothing more signed in `lane` but the opening that closes it. Says whether that is news.
+    pub async fn leave_lane(&self, lane: u16) -> Result<bool, Error> {
+        let is_news = self.mark(LEAST_LANE).await? <= lane.into();
+        self.raise(LEAST_LANE, u128::from(lane) + 1).await?;
+        Ok(is_news)
     }
 
     /// Where depth for `lane` is best bought. Lane 0's stake serves every later lane, while no closed one holds anything.
@@ -90,6 +109,12 @@ impl PayoutWrite<'_> {
         Payout::new(id, PayoutKind::Upkeep, recipient, amount, self.inner.now)
     }
 
+    /// Whether the operator has asked to close the books' lane.
+    pub(super) async fn must_leave_lane(&mut self) -> Result<bool, Error> {
+        let least: u32 = note(&mut self.inner.db, LEAST_LANE).await?;
+        Ok(least > lane_of(self.treasury.next_sequence).into())
+    }
+
     /// What to sign now of the payouts that are `due`, in an account that can spend `available`.
     pub(super) async fn limit_run(
         &mut self,
@@ -98,7 +123,8 @@ impl PayoutWrite<'_> {
     ) -> Result<Vec<Payout>, Error> {
         let books = self.inner.books;
         let next = self.treasury.next_sequence;
-        if books.is_new && next == 0 {
+        let is_first = books.is_new && next == 0;
+        if is_first {
             books.trust_slot();
         }
 
@@ -110,7 +136,9 @@ impl PayoutWrite<'_> {
         };
         // A larger payout goes alone.
         let count = due.iter().take_while(fits).count().max(1).min(due.len());
-        let needs_proof = count > 0 && !books.is_slot_proved();
+        // Until the account has sent something, new books cannot tell that others came before them. So only its first slot
+        // may be signed for, which they would sign for too.
+        let needs_proof = count > usize::from(is_first) && (is_first || !books.is_slot_proved());
         for payout in due.split_off(if needs_proof { 0 } else { count }) {
             if payout.status == PayoutStatus::AwaitingFunds {
                 self.save(Some(&payout), payout.moved_to(PayoutStatus::Unsigned));
@@ -118,7 +146,13 @@ impl PayoutWrite<'_> {
         }
 
         if needs_proof {
-            let proof = self.upkeep(&format!("proof {next}"), self.treasury.id, 1);
+            let proof = Payout::new(
+                proof_id(next),
+                PayoutKind::Upkeep,
+                self.treasury.id,
+                1,
+                self.inner.now,
+            );
             let stored = self.by_id(&[proof.id]).await?.remove(&proof.id);
             let before = self.latest(proof.id).cloned().or(stored);
             self.save(before.as_ref(), proof.clone());

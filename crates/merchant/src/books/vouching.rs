@@ -24,12 +24,19 @@ impl Books {
         write.needs_every_transfer()?;
         let found = write.by_id(ids).await?;
         let lines = write.written_off_lines().await?;
+        let call_offs = Vec::from_iter(ids.iter().copied().map(Payout::counterpart));
+        let call_offs = write.by_id(&call_offs).await?;
 
         let mut answers = Vec::new();
         for id in ids {
             let payout = write.latest(*id).or(found.get(id)).cloned();
             let payout = payout.ok_or(Error::NotFound("payout"))?;
             payout.needs_second_key(voucher)?;
+            let call_off = call_offs.get(&Payout::counterpart(*id));
+            if word == Vouched::Unpaid && write.take_word(&payout, call_off).await? {
+                answers.push(payout);
+                continue;
+            }
             answers.push(write.vouch(payout, voucher, word, &lines)?);
         }
         write.commit().await?;

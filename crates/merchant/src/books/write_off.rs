@@ -24,6 +24,10 @@ use std::{
 
 const UNPROVED: &str = "its slot has settled, and no gateway or indexer has shown the receipt";
 
+/// The problem of an open line, if the books also lacked money that the account was paid. A call-off pays it one unit.
+const MAY_CALL_OFF: &str =
+    "it may stand for call-offs too, so until it is closed every payout needs approval";
+
 /// The entry of a line's metadata that names its slots.
 const SEQUENCES: &str = "sequences";
 
@@ -39,8 +43,14 @@ impl Books {
     /// Gives up the search for the slots that the books lack, and halts. `network` and `closed` are from quorum reads
     /// between which nothing settled.
     ///
-    /// What they sent is recorded as one payout, which is a *line* of the statement.
-    pub async fn write_off(&self, network: LaneCounters, closed: &[Row]) -> Result<(), Error> {
+    /// What they sent is recorded as one payout, which is a *line* of the statement. `lacks_payments` unless a later read has
+    /// shown that the books have every payment to the account.
+    pub async fn write_off(
+        &self,
+        network: LaneCounters,
+        closed: &[Row],
+        lacks_payments: bool,
+    ) -> Result<(), Error> {
         let mut write = self.write_payouts().await?;
         let standing = write.standing().await?;
         let next = write.treasury.next_sequence;
@@ -100,8 +110,9 @@ impl Books {
             let now = write.inner.recording_time().await?;
             let mut slots = settled.iter().cloned().flatten();
             let has_strangers = slots.any(|slot| !holders.contains_key(&slot));
-            lines.push(write.list(&settled, sum, now, has_strangers));
+            lines.push(write.list(&settled, sum, now, has_strangers, lacks_payments));
         }
+        write.recall_call_offs(&settled).await?;
         write.put_in_doubt(&signed, &lines).await?;
         // Without its receipt, nothing shows that a transfer which no log remembers was made by hand.
         if network.next > write.treasury.remembered_below && !standing.is_keyless() {
@@ -138,6 +149,7 @@ impl PayoutWrite<'_> {
         sum: u128,
         now: lantern_protocol::Millis,
         is_open: bool,
+        lacks_payments: bool,
     ) -> Payout {
         let name = |slots: &Range<u64>| format!("{} to {}", slots.start, slots.end - 1);
         let slots = settled.iter().map(name).collect::<Vec<_>>().join(", ");
@@ -153,6 +165,7 @@ impl PayoutWrite<'_> {
         line.status = PayoutStatus::Confirmed;
         line.confirmed_at = Some(now);
         line.written_off_at = is_open.then_some(now);
+        line.problem = (is_open && lacks_payments).then(|| MAY_CALL_OFF.into());
         line.metadata.0.insert(SEQUENCES.into(), slots);
         self.save(None, line.clone());
         line
@@ -167,8 +180,9 @@ impl PayoutWrite<'_> {
         let clause = format!("WHERE {PENDING}");
         for payout in sql::select::<Payout>(&mut self.inner.db, &clause, &[]).await? {
             let may_have_paid = |line: &&Payout| slot_that_may_pay(line, &payout).is_some();
-            if let Some(line) = lines.iter().rfind(may_have_paid) {
-                self.doubt_by(line, &payout);
+            match lines.iter().rfind(may_have_paid) {
+                Some(line) => self.doubt_by(line, &payout),
+                None => self.hold_if_called_off(&payout, lines),
             }
         }
 
@@ -207,8 +221,23 @@ impl PayoutWrite<'_> {
             .max_by_key(|it| it.position)
         {
             self.doubt_by(line, &payout);
+        } else {
+            self.hold_if_called_off(&payout, lines);
         }
         self.latest(payout.id).cloned().unwrap_or(payout)
+    }
+
+    /// Sends `payout` back for approval if one of `lines` is open, and may stand for its call-off.
+    fn hold_if_called_off(&mut self, payout: &Payout, lines: &[Payout]) {
+        let is_due = [PayoutStatus::Unsigned, PayoutStatus::AwaitingFunds].contains(&payout.status);
+        let may_be_named = |line: &Payout| line.is_open_line() && line.problem.is_some();
+        if is_due && payout.requested_by.is_some() && lines.iter().any(may_be_named) {
+            let problem = "a transfer that was written off may have cancelled it";
+            self.save(
+                Some(payout),
+                payout.held_in(PayoutStatus::AwaitingApproval, problem),
+            );
+        }
     }
 
     fn doubt_by(&mut self, line: &Payout, payout: &Payout) {

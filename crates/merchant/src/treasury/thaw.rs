@@ -7,13 +7,12 @@ use super::{IDLE_READ, learn::learn, submit};
 use crate::{Error, Merchant, books::lane_of};
 use lantern_client::Rows;
 use lantern_protocol::{Lane, MAX_RUN, Transfer};
-use lantern_wallet_rules::{Closed, PATIENCE, Row, Step, Wish};
+use lantern_wallet_rules::{Closed, Known, PATIENCE, Row, Step, Wish};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// What the rules say of the highest lane. There is nothing until the books have all that has settled, or once the
-/// transfer that was stuck has been passed.
-async fn step(merchant: &Merchant, wish: Wish) -> Result<Option<Step>, Error> {
+/// The highest row, and what is known to be signed. There is nothing until the books have all that has settled.
+async fn look(merchant: &Merchant) -> Result<Option<(Row, Known)>, Error> {
     let Merchant {
         books,
         client,
@@ -23,9 +22,15 @@ async fn step(merchant: &Merchant, wish: Wish) -> Result<Option<Step>, Error> {
     let known = books.known(&client.shown(config.account).await?).await?;
     let row = Row::top(&merchant.counters().await?);
     learn(merchant, books.next_sequence().await?..row.next).await?;
-    let is_current = books.next_sequence().await? == row.next;
-    let is_passed = wish.own.is_some_and(|own| own.sequence < row.next);
-    Ok((is_current && !is_passed).then(|| client.rules(config.account).step(&row, &known, wish)))
+    Ok((books.next_sequence().await? == row.next).then_some((row, known)))
+}
+
+/// What the rules say of the highest lane, unless the transfer that was stuck has been passed.
+async fn step(merchant: &Merchant, wish: Wish) -> Result<Option<Step>, Error> {
+    let rules = merchant.client.rules(merchant.config.account);
+    let is_stuck = |(row, _): &(Row, Known)| wish.own.is_none_or(|own| own.sequence >= row.next);
+    let look = look(merchant).await?.filter(is_stuck);
+    Ok(look.map(|(row, known)| rules.step(&row, &known, wish)))
 }
 
 /// Sends `run`, which the books know, for a little while. Says whether that decided it.
@@ -87,26 +92,72 @@ fn obstacle(merchant: &Merchant, step: Step) -> Option<String> {
     }
 }
 
+/// What an operator's word allows.
+const ORDERED: Wish = Wish {
+    own: None,
+    has_waited: true,
+    wants_lane: true,
+    consents: true,
+};
+
 impl Merchant {
-    /// Signs an opening that closes the lane `closing`, on an operator's word. It does nothing if one is under way.
+    /// Closes the lane `closing` on an operator's word, so that it can pay nothing unseen.
+    ///
+    /// What an opening leaves for a known transfer, any other could spend. So unless there is a contest, the known ones
+    /// are decided first, and nothing more is signed meanwhile. The treasurer then comes back here.
     pub(crate) async fn open_lane(&self, closing: u16) -> Result<(), Error> {
-        let wallet = self.wallet()?;
-        let wish = Wish {
-            own: None,
-            has_waited: true,
-            wants_lane: true,
-            consents: true,
-        };
-        let step = step(self, wish).await?.ok_or(Error::CatchingUp)?;
-        let lane = lane_of(self.books.next_sequence().await?);
+        let rules = self.client.rules(self.config.account);
+        loop {
+            let Some((row, known)) = self.look_at(closing).await? else {
+                return Ok(());
+            };
+            let step = rules.step(&row, &known, ORDERED);
+            if !matches!(step, Step::Open(_)) {
+                return self.take_ordered(step).await;
+            }
+            // A run may have been signed since that look.
+            if self.books.leave_lane(closing).await? {
+                continue;
+            }
+            let claims = rules.claims(&row, &known).concat();
+            if claims.is_empty() || rules.step(&row, &known, Wish::default()) != Step::Pay {
+                return self.take_ordered(step).await;
+            }
+            if self.books.outbox().await?.is_empty() {
+                finish(self, &claims).await?;
+            }
+            return Ok(());
+        }
+    }
+
+    /// Signs an opening that closes that lane, whatever it must leave there. `books/hidden.rs` allows for that.
+    pub(crate) async fn open_lane_at_once(&self, closing: u16) -> Result<(), Error> {
+        let rules = self.client.rules(self.config.account);
+        match self.look_at(closing).await? {
+            Some((row, known)) => self.take_ordered(rules.step(&row, &known, ORDERED)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The row of the lane `closing`, and what is known, unless it has closed.
+    async fn look_at(&self, closing: u16) -> Result<Option<(Row, Known)>, Error> {
+        self.wallet()?;
+        let (row, known) = look(self).await?.ok_or(Error::CatchingUp)?;
+        match row.lane() {
+            lane if closing > lane => {
+                Err(Error::Invalid(format!("The treasury is in lane {lane}.")))
+            }
+            lane => Ok((closing == lane).then_some((row, known))),
+        }
+    }
+
+    /// Signs the opening that `step` names, or sends the one that is under way.
+    async fn take_ordered(&self, step: Step) -> Result<(), Error> {
         match step {
-            _ if closing < lane => Ok(()),
-            _ if closing > lane => Err(Error::Invalid(format!("The treasury is in lane {lane}."))),
-            Step::Open(opening) => self
-                .books
-                .sign_upkeep(wallet.sign_unrecorded(opening)?, true)
-                .await
-                .map(drop),
+            Step::Open(opening) => {
+                let signed = self.wallet()?.sign_unrecorded(opening)?;
+                self.books.sign_upkeep(signed, true).await.map(drop)
+            }
             Step::Finish(transfer) if transfer.is_opening() => {
                 finish(self, &[transfer]).await.map(drop)
             }
@@ -137,7 +188,11 @@ pub async fn tend(merchant: Arc<Merchant>) -> Result<(), Error> {
             .lane(lane_of(standing.treasury.next_sequence));
         let is_keyed = merchant.wallet.is_some();
         let is_ours = *merchant.is_leader.borrow() && (is_keyed || standing.is_keyless());
-        if top.number == 0 || !is_ours || !standing.is_current() || !standing.is_surveyed {
+        if !is_ours || !standing.is_current() || !standing.is_surveyed {
+            continue;
+        }
+        books.release_unhidden().await?;
+        if top.number == 0 {
             continue;
         }
 

@@ -343,6 +343,8 @@ async fn an_indexer_that_pages_slowly_for_ever_holds_up_no_other_source() {
     let mut shop = Shop::funded(10_000).await;
     let backup = shop.back_up().await;
     let keys: Vec<_> = (0..200).map(|number| number.to_string()).collect();
+    // An account's first payout needs no proof if it goes alone.
+    shop.paid(&keys[0], 1).await;
     join_all(keys.iter().map(|key| shop.withdraw(key, 1))).await;
     shop.once("/v1/treasury", "balance", "9800").await;
     // The send log holds only the last run.

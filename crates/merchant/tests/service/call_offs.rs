@@ -22,14 +22,14 @@ impl Shop {
     }
 
     /// Leaves it nothing but its key.
-    async fn lose_everything(&mut self) {
+    pub async fn lose_everything(&mut self) {
         self.go_back_to(self.new_database().await).await;
         self.lose_outbox();
         self.start().await;
         self.treasury_once("halted").await;
     }
 
-    async fn has_told(&self, event: &str) -> bool {
+    pub async fn has_told(&self, event: &str) -> bool {
         self.events().await.contains(&json!(event))
     }
 }
@@ -172,4 +172,29 @@ async fn a_call_off_that_loses_its_slot_is_sent_again() {
     shop.committee.holds_transfers.send_replace(false);
     shop.once(&path, "status", "cancelled").await;
     assert_eq!(shop.sent(), [100, 700]);
+}
+
+/// Z5813.
+#[tokio::test]
+async fn whoever_follows_the_list_from_an_unsigned_call_off_misses_nothing_after_a_restore() {
+    for mut shop in [
+        Some(Shop::funded(1_000).await),
+        Shop::moved_to_a_table(Shop::funded(1_000)).await,
+    ]
+    .into_iter()
+    .flatten()
+    {
+        let backup = shop.back_up().await;
+        shop.insist("/v1/treasury/halt", "k", json!({})).await;
+        let unwanted = shop.withdraw("unwanted", 100).await;
+        shop.hold(&unwanted).await;
+        let last = shop.get("/v1/payouts?newest=true").await[0]["id"].take();
+        let later = shop.withdraw("later", 200).await;
+
+        shop.go_back_to(backup).await;
+        shop.start().await;
+        let list = format!("/v1/payouts?after={}", last.as_str().unwrap());
+        let rest = eventually(async || shop.get(&list).await.as_array().cloned()).await;
+        assert_eq!(Vec::from_iter(rest.iter().map(path_of)), [later]);
+    }
 }

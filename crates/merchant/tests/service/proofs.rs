@@ -285,6 +285,50 @@ async fn a_payment_that_settles_between_a_read_and_its_list_is_not_passed_over()
     assert_eq!(shop.verdict(&id).await["hold"], "payment_missing");
 }
 
+/// Z4221 is open. Gateways take their lists from a voter that has settled the payment, and their reads from others.
+#[tokio::test]
+#[should_panic(expected = "an invoice that was paid in time expired")]
+async fn a_payment_that_one_cut_off_voter_has_settled_holds_its_invoice() {
+    let shop = Shop::keyless().await;
+    (shop.committee.lists_are_ahead).store(true, std::sync::atomic::Ordering::Relaxed);
+    shop.committee.defers_reads.send_replace(true);
+    let id = shop.invoice(1).await;
+    (shop.committee).certify(shop.freeze(&id), shop.created_at(&id).await);
+    shop.committee.defers_reads.send_replace(false);
+    let status = &shop.verdict(&id).await["status"];
+    assert_eq!(status, "open", "an invoice that was paid in time expired");
+}
+
+/// Z4221. The payment settles as the first list is made, after the cancellation's read has left it out.
+#[tokio::test]
+async fn a_cancellation_is_not_called_unpaid_by_one_flagged_read() {
+    let mut shop = Shop::funded(10_000).await;
+    shop.config.refund_late = true;
+    shop.restart().await;
+    shop.linger().await;
+    let id = shop.invoice(900).await;
+    let in_time = shop.created_at(&id).await;
+    let reads = || shop.committee.places.lock().unwrap().reads();
+
+    // Once the usual round is held up, only the cancellation makes a read.
+    shop.hold_all_reads(true);
+    let before = reads();
+    eventually(async || (reads() > before).then_some(())).await;
+    let transfer = shop.freeze(&id);
+    shop.committee.certify(transfer, in_time);
+    let (before, path) = (reads(), format!("/v1/invoices/{id}/cancel"));
+    let settle = async {
+        eventually(async || (reads() > before).then_some(())).await;
+        shop.committee.undecided.send_replace(Vec::new());
+        shop.hold_all_reads(false);
+    };
+    tokio::join!(shop.insist(&path, "k", serde_json::json!({})), settle);
+    shop.linger().await;
+    let log = std::fs::read_to_string(shop.send_log("a").join("entries-0000000000")).unwrap();
+    let is_marked = |mark| log.contains(&format!(r#""cancelled {id}":{mark}"#));
+    assert_eq!([is_marked(1), is_marked(2)], [true, false]);
+}
+
 /// A deposit of 50.00 is hidden, while a feed shows the opening balance's 50.00. Gives the deposit's receipt.
 async fn with_a_covered_deposit(validators_restart: bool) -> (Shop, Receipt) {
     let (mut shop, old) = Shop::with_an_opening_balance().await;

@@ -54,7 +54,7 @@ pub async fn write_off(shop: &Shop) {
     eventually(async || Some(reason().await).filter(is_done)).await;
 }
 
-async fn resolve(shop: &Shop, api_key: &str, path: &str, paid: bool) -> Value {
+pub async fn resolve(shop: &Shop, api_key: &str, path: &str, paid: bool) -> Value {
     let path = format!("{path}/resolve");
     let ask = async || {
         shop.post_as(api_key, &path, "k", json!({"paid": paid}))
@@ -490,12 +490,14 @@ async fn a_payout_that_a_written_off_slot_made_void_is_not_signed_again() {
     }
     shop.pay(NO_REFERENCE, 1_000_000);
     let seen = || shop.committee.seen.borrow().clone();
-    let own = eventually(async || seen().into_iter().find(|it| it.sequence == 1)).await;
+    // A proof comes first.
+    let own = eventually(async || seen().into_iter().find(|it| it.sequence == 2)).await;
     shop.stop().await;
     shop.committee
-        .certify(Transfer { sequence: 0, ..own }, now());
-    open_lane(&shop, 20_000);
+        .certify(Transfer { sequence: 1, ..own }, now());
+    open_lane(&shop, 20_001);
     prune_first_slot(&shop);
+    shop.committee.pruned_below.send_replace(2);
     shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
     shop.start().await;
 
@@ -665,4 +667,37 @@ async fn a_payout_whose_receipt_is_gone_holds_up_no_other() {
         answer["code"].is_null(),
         "a later payout waits for an operator"
     );
+}
+
+/// Z50. One unit is too little to have paid it, but enough to have called it off. A feed may or may not still show that.
+#[tokio::test]
+async fn a_payout_whose_call_off_is_written_off_is_not_sent() {
+    let case = async |is_shown: bool, status: &str| {
+        let (mut shop, path) = Shop::with_a_waiting_payout().await;
+        let backup = shop.back_up().await;
+        let forgotten = shop.withdraw("forgotten", 5_000).await;
+        for path in [&path, &forgotten] {
+            shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
+            shop.once(path, "status", "cancelled").await;
+        }
+        shop.go_back_to(backup).await;
+        shop.lose_outbox();
+        shop.committee.pruned_below.send_replace(u64::MAX);
+        if !is_shown {
+            shop.gateways.iter().for_each(|gateway| gateway.prune());
+        }
+        shop.start().await;
+        shop.retire_the_absent().await;
+        if is_shown {
+            let credited = (1_000 + shop.committee.ledger.borrow().len() - 1).to_string();
+            shop.once("/v1/account", "received", &credited).await;
+        }
+        write_off(&shop).await;
+        shop.withdraw("forgotten", 5_000).await;
+        for path in [&path, &forgotten] {
+            assert_eq!(shop.listed(path).await["status"], status);
+        }
+    };
+    case(true, "cancelling").await;
+    case(false, "awaiting_approval").await;
 }

@@ -580,3 +580,23 @@ async fn settings_that_are_built_by_hand_cannot_leave_the_send_log_out() {
         assert!(refusal.to_string().contains("`send_logs`"), "{refusal}");
     }
 }
+
+/// Z5306. Earlier releases read that file as text, and do not start if they cannot.
+#[tokio::test]
+async fn a_send_log_is_stamped_so_that_earlier_releases_refuse_it() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.stop().await;
+    let id = shop.send_log("a").join("id");
+    assert!(std::fs::read_to_string(&id).is_err());
+
+    let stamped = std::fs::read(&id).unwrap();
+    std::fs::write(&id, &stamped[..8]).unwrap();
+    shop.start().await;
+    shop.paid("after an upgrade", 100).await;
+    assert_eq!(std::fs::read(&id).unwrap(), stamped);
+
+    shop.stop().await;
+    std::fs::write(&id, [&stamped[..9], &[2]].concat()).unwrap();
+    let refusal = shop.merchant().await.err().unwrap().to_string();
+    assert!(refusal.contains("later release"), "{refusal}");
+}
