@@ -1069,3 +1069,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7003](Z7003-a-restored-store-claims-its-anchor-again.md) | 2 | An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less | Open |
 | [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Open |
 | [Z6004](Z6004-a-hidden-payout-is-paid-twice.md) | 1 | After a loss and a contest, a withdrawal is paid twice, and a cancelled one is paid | Fixed |
+| [Z7025](Z7025-a-power-cut-leaves-zeros-in-the-send-log.md) | 1 | A power cut leaves a hole in the send log, and a later restore undoes what was shown | Fixed |

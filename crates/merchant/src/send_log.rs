@@ -531,6 +531,18 @@ impl SendLog {
         Ok(())
     }
 
+    /// Whether it ends in damage. A power cut can leave zeros for a line that was never synced.
+    pub fn ends_in_damage(&self) -> bool {
+        self.last == chain::BROKEN
+    }
+
+    /// As [`Self::append`], in place of a damaged line at `position`.
+    pub async fn rewrite(&mut self, position: u64, line: String) -> Result<(), Error> {
+        let before = move |folder: &Path| chain::resume_at(folder, position);
+        self.last = self.on_disk(before).await?;
+        self.append(position, line).await
+    }
+
     /// Fails for as long as the disk refuses what it last refused.
     pub async fn flush(&mut self) -> Result<(), Error> {
         if let Some((position, line)) = self.unwritten.clone() {

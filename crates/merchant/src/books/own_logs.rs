@@ -38,21 +38,26 @@ impl Write<'_> {
         }
     }
 
-    /// Logs this instance's last write, if it crashed or gave up between the commit and the entry.
+    /// Logs this instance's last write, if it crashed or gave up between the commit and the entry, or if that is damaged.
     pub(super) async fn finish_last_entry(&mut self) -> Result<(), Error> {
         let is_short = |log: &&mut SendLog| {
             let own = self.instances.iter().find(|row| row.id == log.instance());
-            own.is_some_and(|row| row.logged > log.end())
+            own.is_some_and(|row| row.logged > log.end()) || log.ends_in_damage()
         };
         let Some(log) = self.turn.log.as_mut().filter(is_short) else {
             return Ok(());
         };
         let found = sql::find::<LastEntry>(&mut self.db, "id", &[log.instance()]).await?;
         for LastEntry { start, line, .. } in found {
-            if log.end() < start + line.len() as u64 {
+            let end = start + line.len() as u64;
+            let is_damaged = log.ends_in_damage() && (start..=end).contains(&log.end());
+            if log.end() < end || is_damaged {
                 // A log that lacked only this entry has not gone back.
                 let lacked_no_more = start <= log.first_end;
-                log.append(start, line).await?;
+                match is_damaged {
+                    true => log.rewrite(start, line).await?,
+                    false => log.append(start, line).await?,
+                }
                 if lacked_no_more {
                     log.first_end = log.end();
                 }

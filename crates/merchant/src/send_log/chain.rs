@@ -20,7 +20,7 @@ type Seal = [Hash; 2];
 /// What the first line of a log follows.
 pub const BEGINNING: Hash = [0; 8];
 /// What a line follows if the one before it is damaged, so that the chain stays broken.
-const BROKEN: Hash = [0xff; 8];
+pub const BROKEN: Hash = [0xff; 8];
 
 /// How a line begins: one that has a seal, which follows in hex, and one that has no room for it.
 const SEALED: &str = r#"{"seal":""#;
@@ -196,13 +196,23 @@ impl Stretch {
 
 /// The hash that the next line in `folder` must follow. Lines from before there were seals get theirs first.
 pub fn resume(folder: &Path) -> io::Result<Hash> {
-    for start in stretches(folder)?.into_iter().rev() {
-        let Some(stretch) = Stretch::load(folder, start)? else {
+    resume_at(folder, u64::MAX)
+}
+
+/// The same, for a line that takes the place of whatever lies from `position` on.
+pub fn resume_at(folder: &Path, position: u64) -> io::Result<Hash> {
+    for start in stretches(folder)?
+        .into_iter()
+        .rev()
+        .filter(|&it| it < position)
+    {
+        let Some(mut stretch) = Stretch::load(folder, start)? else {
             continue;
         };
+        (stretch.bytes).truncate(usize::try_from(position - start).unwrap_or(usize::MAX));
         if stretch.lines().any(|line| stretch.awaits_seal(&line)) {
             seal_old_lines(folder)?;
-            return resume(folder);
+            return resume_at(folder, position);
         }
         let whole = stretch
             .lines()

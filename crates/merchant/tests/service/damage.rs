@@ -204,3 +204,32 @@ async fn resuming_opens_a_lane_if_a_trusted_disk_was_halted_by_command_after_a_b
         assert_eq!(shop.get("/v1/treasury").await["lane"], lane);
     }
 }
+
+/// Z7025. The file's new size reached the disk, or part of it, and the entry did not.
+#[tokio::test]
+async fn an_entry_that_a_power_cut_left_as_zeros_is_logged_again() {
+    for (zeros, cut) in [(usize::MAX, 0), (100, 0), (usize::MAX, 50)] {
+        let mut shop = Shop::funded(1_000).await;
+        shop.config.disk_never_goes_back = true;
+        let backup = shop.back_up().await;
+        shop.linger().await;
+        let id = shop.invoice(900).await;
+        shop.stop().await;
+        let file = shop.send_log("a").join("entries-0000000000");
+        let mut bytes = fs::read(&file).unwrap();
+        let start = bytes[..bytes.len() - 1].iter().rposition(|&it| it == b'\n');
+        bytes[start.unwrap()..]
+            .iter_mut()
+            .take(zeros)
+            .for_each(|it| *it = 0);
+        fs::write(file, &bytes[..bytes.len() - cut]).unwrap();
+        shop.lose_witnesses();
+        shop.start().await;
+        shop.invoice(900).await;
+
+        shop.go_back_to(backup).await;
+        shop.start().await;
+        assert_eq!(shop.settled_state().await, "signing");
+        shop.invoice_once(&id, "status", "open").await;
+    }
+}
