@@ -2190,3 +2190,4 @@ Commit "Pay no request that a hidden transfer may pay". Not yet judged by anothe
 |---|---|
 | `a_payout_that_a_written_off_slot_made_void_is_not_signed_again` | Its slots and its base are one higher. It asserts the same |
 | `an_indexer_that_pages_slowly_for_ever_holds_up_no_other_source` | The first of its 200 payouts is paid alone, so that the slot which it asserts stays the same |
+| `a_request_that_first_comes_after_a_write_off_is_not_paid_again` | It pruned only the proof's receipt, and passed if the write-off came before the payout's was fetched. A write-off now takes a read more, so it prunes both |

@@ -517,6 +517,8 @@ async fn a_request_that_first_comes_after_a_write_off_is_not_paid_again() {
     shop.go_back_to(backup).await;
     shop.lose_outbox();
     prune_first_slot(&shop);
+    // A proof came first.
+    shop.committee.pruned_below.send_replace(2);
     shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
     shop.start().await;
     shop.retire_the_absent().await;
