@@ -2191,3 +2191,15 @@ Commit "Pay no request that a hidden transfer may pay". Not yet judged by anothe
 | `a_payout_that_a_written_off_slot_made_void_is_not_signed_again` | Its slots and its base are one higher. It asserts the same |
 | `an_indexer_that_pages_slowly_for_ever_holds_up_no_other_source` | The first of its 200 payouts is paid alone, so that the slot which it asserts stays the same |
 | `a_request_that_first_comes_after_a_write_off_is_not_paid_again` | It pruned only the proof's receipt, and passed if the write-off came before the payout's was fetched. A write-off now takes a read more, so it prunes both |
+## Markers, and a reference that is paid once
+
+These come with "Let no signer pay twice, or share a transfer between ids". Another helper has yet to judge them.
+
+| Test | What changed, and why |
+|---|---|
+| `a_reference_with_no_id_is_taken_as_paid_on_its_users_word` | It demanded a refusal after a restore. The order's key now finds the payment, so it demands the first receipt, with or without that word, and the same balance. It no longer covers a wrong `--paid-before=5` |
+| `the_word_for_one_held_row_…`, `a_row_that_may_be_a_repeat_…`, `a_pending_row_with_a_reference_of_its_own_…`, `a_reference_that_is_taken_for_one_id_…` | A payment is signed with `sign` before it is paid, so that no marker moves it from the slot that the story needs. No assertion changed |
+| `a_payout_that_stops_midway_…`, `a_payout_that_meets_a_rival_midway_…` | Their rows are stamped, as the command's are, and so need no marker. No assertion changed |
+| `an_offline_folder_that_is_put_back_…` | Its backup is from before the folder was ever opened. Stricter |
+| `last_months_transfers_…` and `a_payout_that_stops_again_…` | The sequences that they give are two higher, for two markers. No assertion changed |
+| `holders_thaw_a_contest_…` | It needs a holder to sign a rival, and got one through Z5209. Its copy now loses its id, as on another machine |

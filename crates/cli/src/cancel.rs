@@ -6,7 +6,8 @@ use crate::{
     prose,
 };
 use anyhow::{Context as _, Result, bail};
-use lantern_client::{Cancellation, Wallet};
+use lantern_client::{Cancellation, Wallet, is_marker};
+use lantern_protocol::MAX_RUN;
 use serde_json::json;
 
 const NO_SUCH_ID: &str = "this wallet has no payment with that id";
@@ -52,6 +53,11 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             out.print(&json!({ "cancelled": true, "receipt": receipt }), text);
             Ok(())
         }
+        Cancellation::Paid(receipt) if is_marker(receipt.transfer()) => {
+            bail!(
+                "that was only a marker, which pays nobody; see `lantern history` for any payment after it"
+            )
+        }
         Cancellation::Paid(receipt) => {
             let text = prose::receipt(network, &receipt);
             out.print(&json!({ "cancelled": false, "receipt": *receipt }), text);
@@ -61,7 +67,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn only_pending(wallet: &Wallet) -> Result<u64> {
-    match &wallet.pending(2).await?[..] {
+    let mut pending = wallet.pending(MAX_RUN).await?;
+    // A marker pays nobody, and its payment is signed only once it is confirmed.
+    pending.retain(|it| !is_marker(&it.signed.transfer));
+    match &pending[..] {
         [] => bail!("this wallet has no payment to send; see `lantern history`"),
         [only] => Ok(only.signed.transfer.sequence),
         _ => {

@@ -236,19 +236,22 @@ async fn a_cancelled_row_that_was_paid_under_a_new_id_is_not_paid_by_the_next_ru
     assert_eq!(net.balance(bob), 100_300);
 }
 
-/// Bug Z1657.
+/// Bugs Z1657 and Z5213.
 #[test]
-fn a_reference_with_no_id_is_taken_as_paid_on_its_users_word() {
+fn a_reference_with_no_id_is_paid_once_even_after_a_restore() {
     let net = Net::start("--indexer");
     let bob = net.address("bob");
     let pay = format!("pay {bob} 7 --reference {}", "ab".repeat(16));
     let paid = net.run(&pay).ok();
     net.restore_alice();
-    let repeat = |word| net.run(&format!("{pay} --wallet restored {word}"));
-    repeat("").fails("add --paid-before");
-    for word in ["--paid-before", "--paid-before=0"] {
-        assert_eq!(repeat(word).ok()["inclusion"], paid["inclusion"]);
+    for options in [
+        "",
+        "--wallet restored",
+        "--wallet restored --paid-before",
+        "--wallet restored --paid-before=0",
+    ] {
+        let repeat = net.run(&format!("{pay} {options}")).ok();
+        assert_eq!(repeat["inclusion"], paid["inclusion"]);
     }
-    assert_eq!(repeat("--paid-before=5").code, Some(1));
     assert_eq!(net.balance(bob), 100_700);
 }

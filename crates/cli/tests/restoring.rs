@@ -227,7 +227,8 @@ fn last_months_transfers_are_not_taken_for_the_rest_of_this_months() {
         net.run(resume).fails("--paid-before=FIRST-LAST");
         net.run(&format!("{resume}=90-99")).fails("payments match");
 
-        let (first, last) = (rows.len(), rows.len() + paid - 1);
+        // Each month began with a marker.
+        let (first, last) = (rows.len() + 2, rows.len() + paid + 1);
         for signed_before in [paid, rows.len()] {
             let resumed = net.run(&format!("{resume}={first}-{last}")).ok();
             assert_eq!(resumed["signed_before"], signed_before);
@@ -245,7 +246,7 @@ fn a_payout_that_stops_again_resumes_with_the_same_sequences() {
     net.run("payout wages.csv --id february").ok();
 
     net.restore_alice();
-    let resume = "payout wages.csv --id february --wallet restored --paid-before=3";
+    let resume = "payout wages.csv --id february --wallet restored --paid-before=5";
     for rows in [&[1, 2][..], &[1, 2, 3]] {
         write_deposits(&net, rows);
         assert_eq!(net.run(resume).ok()["signed_before"], rows.len() - 1);

@@ -284,3 +284,19 @@ fn the_servers_print_settings_that_they_can_read() {
     lantern_node::Config::load(&validator).unwrap();
     lantern_gateway::Config::load(&template("gateway")).unwrap();
 }
+
+/// Bug Z5220.
+#[tokio::test(flavor = "multi_thread")]
+async fn cancel_takes_no_marker_for_a_payment() {
+    let net = Net::start("");
+    let alice = Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
+    let marker = Payment {
+        recipient: alice.address(),
+        amount: 1,
+        ..Payment::default()
+    };
+    let signed = alice.sign(&[marker]).await.unwrap()[0];
+    net.client().pay(&signed).await.unwrap();
+    net.run("cancel").fails("no payment to send");
+    net.run("cancel 0").fails("only a marker");
+}

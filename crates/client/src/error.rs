@@ -90,7 +90,7 @@ pub enum Error {
     )]
     Unanswered(Hint),
     #[error(
-        "another copy of this key is paying at the same moment, and this deposit was not signed. Make sure that it \
+        "another copy of this key is paying at the same moment, and this payment was not signed. Make sure that it \
          is not making the same one, and try again"
     )]
     Overtaken,
@@ -269,6 +269,16 @@ pub enum Error {
     ForeignOutbox(PathBuf, Address),
     #[error("a keyring has {0} open already; close that, or give this one a folder of its own")]
     InUse(PathBuf),
+    #[error(
+        "{0} is a keyring's folder, and a wallet there could sign its rival; restore the account in a folder of its \
+         own. Nothing new was signed"
+    )]
+    KeyringsFolder(PathBuf),
+    #[error(
+        "{0} is a wallet's folder, with a payment pending; run `lantern finish` there, or give the keyring a folder of \
+         its own"
+    )]
+    WalletsFolder(PathBuf),
     #[error("cannot use {0}: {1}")]
     File(PathBuf, io::Error),
     #[error("cannot use the wallet's outbox: {0}")]
@@ -399,6 +409,8 @@ impl Error {
             | Self::Damaged(_)
             | Self::ForeignOutbox(..)
             | Self::InUse(_)
+            | Self::KeyringsFolder(_)
+            | Self::WalletsFolder(_)
             | Self::File(..)
             | Self::Outbox(_) => "wallet",
         }

@@ -20,10 +20,13 @@ mod turns;
 
 pub use deposits::{Deposit, Deposited, Deposits};
 
-use crate::{Client, Error, KeyFile, ScreenError, Sent, wallet::Branch};
+use crate::{
+    Client, Error, KeyFile, ScreenError, Sent,
+    wallet::{Branch, has_pending},
+};
 use accounts::Accounts;
 use batches::Batches;
-use lantern_protocol::{Receipt, Slot, Transfer};
+use lantern_protocol::{Network, Receipt, Slot, Transfer};
 use std::{
     collections::HashMap,
     path::{Path, PathBuf},
@@ -39,6 +42,8 @@ const PACE: Duration = Duration::from_millis(10);
 
 /// How many requests about single accounts are made at once. An indexer lets one client have so many waiting.
 const ALONE_AT_ONCE: usize = 64;
+
+const OUTBOX: &str = "outbox.sqlite";
 
 /// What a [screening hook](Keyring::with_screen) is asked about.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,9 +102,11 @@ impl Keyring {
         let branch = Branch::of(&file.phrase(passphrase.ok_or(Error::Locked)?)?);
 
         let folder = std::path::absolute(folder).map_err(|it| Error::File(folder.into(), it))?;
-        let path = |name| folder.join(format!("keyring-{}-{name}", network.id()));
-        let owner = branch.key(0).address();
-        let (outbox, ()) = Store::open(&path("outbox.sqlite"), owner, outbox::SCHEMA, |_| Ok(()))?;
+        if has_pending(&folder, network)? {
+            return Err(Error::WalletsFolder(folder));
+        }
+        let (path, owner) = (|name| path(&folder, network, name), branch.key(0).address());
+        let (outbox, ()) = Store::open(&path(OUTBOX), owner, outbox::SCHEMA, outbox::upgrade)?;
         let carried = carried::find(&folder, network)?;
         let load = |db: &_| {
             inbox::upgrade(db)?;
@@ -176,6 +183,18 @@ impl Keyring {
     /// Lets go of the folder, as dropping every clone does. Later calls fail, and what is pending stays so.
     pub async fn close(&self) {
         tokio::join!(self.shared.outbox.close(), self.shared.inbox.close());
+    }
+}
+
+fn path(folder: &Path, network: &Network, name: &str) -> PathBuf {
+    folder.join(format!("keyring-{}-{name}", network.id()))
+}
+
+/// Fails if a keyring keeps an outbox in `folder`, which a wallet there knows nothing of.
+pub(crate) fn check_none_in(folder: &Path, network: &Network) -> Result<(), Error> {
+    match path(folder, network, OUTBOX).exists() {
+        true => Err(Error::KeyringsFolder(folder.into())),
+        false => Ok(()),
     }
 }
 

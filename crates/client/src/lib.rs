@@ -26,8 +26,7 @@ pub use client::{
 pub use error::{Error, Hint, ScreenError};
 pub use keyring::{Deposit, Deposited, Deposits, Keyring, Screened};
 pub use lantern_short as short;
-pub use lantern_wallet_rules::names_nothing;
-pub use lantern_wallet_rules::{Condition, Hold};
+pub use lantern_wallet_rules::{Condition, Hold, is_marker, names_nothing, order_key};
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use reserves::{Challenge, Holding, Listing, Reserves, ReservesError, ReservesWriter};
 pub use stake::Stake;

@@ -177,6 +177,11 @@ impl PaymentLink {
         lantern_wallet_rules::order_key((self.recipient, self.amount?, self.reference?))
     }
 
+    /// Whether it has a reference and no amount, and so may be paid many times.
+    pub fn is_deposit(&self) -> bool {
+        self.reference.is_some() && self.amount.is_none()
+    }
+
     /// Whether the offer has ended, by this machine's clock.
     pub fn has_expired(&self) -> bool {
         let now = SystemTime::now()

@@ -14,6 +14,7 @@ mod gateways;
 mod health;
 mod ids;
 mod known;
+mod marker;
 mod paid;
 mod route;
 mod row;
@@ -26,6 +27,7 @@ pub use gateways::gateway_rank;
 pub use health::COPY_AFTER;
 pub use health::{Condition, DETOUR, Health, Outlook, PULSE_INTERVAL, until_next_pulse};
 pub use known::Known;
+pub use marker::{is_marker, marker};
 pub use paid::{
     Asked, Contents, Earlier, Likeness, contents, names_nothing, nonce, order_key, order_of, stamp,
 };

@@ -18,8 +18,12 @@ pub struct Books {
     pub pending: Vec<Earlier>,
     /// For each lane that it knows anything of, the first slot for which it has no receipt.
     pub unproved: Vec<u64>,
-    /// The last slot for which it has one.
-    pub newest: Option<u64>,
+    /// The last transfer for which it has one.
+    pub newest: Option<Earlier>,
+    /// Whether the account had money before this outbox knew it, so that another may have signed even its first slot.
+    pub is_restored: bool,
+    /// The next slot as it was when this call last [looked](Turn::Look), and saw to what it found.
+    pub looked_at: Option<u64>,
 }
 
 /// What to do next for one account.
@@ -47,6 +51,10 @@ pub enum Turn {
     MayBeHeld(u64),
     /// Refuse: the account can spend only this much.
     Unfunded(u128),
+    /// Ask what else the key has signed. Finish that, or end its contest.
+    Look,
+    /// Make every check of the payment. Then sign this, which is its [marker](Asked::marker), store it and send it.
+    Mark(Transfer),
     /// Sign this, store it, and then send it.
     Sign(Transfer),
 }
@@ -65,6 +73,14 @@ impl Books {
         match (self.certified.iter()).find(|it| likeness(it) == Likeness::Same) {
             Some(paid) => Some(Turn::Paid(paid.transfer)),
             None => (all.any(|it| likeness(it) == Likeness::Reused)).then_some(Turn::Reused),
+        }
+    }
+
+    /// Whether nothing suggests that another copy of the key has signed for the next slot of `top`.
+    pub fn is_alone(&self, top: &Row) -> bool {
+        match &self.newest {
+            Some(it) => it.is_own && it.transfer.sequence + 1 == top.next,
+            None => top.next == 0 && !self.is_restored,
         }
     }
 
@@ -88,7 +104,8 @@ impl Rules {
         if let Some(turn) = books.verdict(asked) {
             return turn;
         }
-        if books.newest >= Some(top.next) {
+        let newest = books.newest.as_ref().map(|it| it.transfer);
+        if newest.is_some_and(|it| it.sequence >= top.next) {
             return Turn::Deliver(top.next);
         }
 
@@ -112,7 +129,7 @@ impl Rules {
                 }
             }
         }
-        let Some(Asked { transfer, .. }) = asked else {
+        let Some(asked @ Asked { transfer, .. }) = asked else {
             return Turn::Idle;
         };
 
@@ -128,12 +145,23 @@ impl Rules {
                 return Turn::MayBeHeld(row.next);
             }
         }
-        match self.spare(top) {
-            spare if spare < transfer.amount.into() => Turn::Unfunded(spare),
-            _ => Turn::Sign(Transfer {
-                sequence: top.next,
-                ..transfer
-            }),
+        if self.spare(top) < transfer.amount.into() {
+            return Turn::Unfunded(self.spare(top));
+        }
+        // A third rival for a contested slot would be held with the other two.
+        if (top.undecided || !books.is_alone(top)) && books.looked_at != Some(top.next) {
+            return Turn::Look;
+        }
+        let at = |sequence, transfer| Transfer {
+            sequence,
+            ..transfer
+        };
+        let last = newest.filter(|it| it.sequence + 1 == top.next);
+        match asked.marker() {
+            Some(marker) if last.is_none_or(|it| it != at(it.sequence, marker)) => {
+                Turn::Mark(at(top.next, marker))
+            }
+            _ => Turn::Sign(at(top.next, transfer)),
         }
     }
 }

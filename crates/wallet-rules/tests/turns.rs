@@ -37,7 +37,7 @@ fn asked(id: &str) -> Asked<'_> {
 
 fn books(outbox: &Outbox, rows: &[Row], slip: Slip) -> Books {
     let mut books = Books::default();
-    for (&sequence, &(transfer, key, is_certified)) in outbox {
+    for &(transfer, key, is_certified) in outbox.values() {
         let earlier = Earlier {
             transfer,
             key: key.map(Into::into),
@@ -45,8 +45,8 @@ fn books(outbox: &Outbox, rows: &[Row], slip: Slip) -> Books {
             is_dead: false,
         };
         if is_certified {
+            books.newest = Some(earlier.clone());
             books.certified.push(earlier);
-            books.newest = Some(sequence);
         } else {
             books.pending.push(earlier);
         }
@@ -55,6 +55,7 @@ fn books(outbox: &Outbox, rows: &[Row], slip: Slip) -> Books {
         Slip::SkipsHistory => Some(row.next),
         _ => (row.used(&(0..u64::MAX)).start..).find(|it| !outbox.get(it).is_some_and(|it| it.2)),
     };
+    books.looked_at = rows.last().map(|top| top.next);
     books.unproved = rows.iter().filter_map(unproved).collect();
     books
 }
@@ -153,4 +154,17 @@ fn each_half_of_the_rule_is_needed() {
     for slip in [Slip::SkipsHistory, Slip::SkipsClosedLanes] {
         assert!((0..5_000).any(|seed| play(seed, slip).is_none()));
     }
+}
+
+#[test]
+fn a_marker_is_made_from_the_id() {
+    let mut rent = asked("rent");
+    assert_eq!(rent.marker(), None);
+    rent.transfer.reference.0 = [7; 16];
+    let marker = rent.marker().unwrap();
+    assert_eq!((marker.recipient, marker.amount), (OWNER, 1));
+    assert_eq!(
+        marker.reference.to_string(),
+        "6c702f6e6f6e6365d58a1df862f15c68"
+    );
 }

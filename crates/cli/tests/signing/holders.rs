@@ -178,7 +178,7 @@ async fn holders_thaw_a_contest_and_take_back_what_is_no_longer_held() {
     let mut net = Net::start(AS_LOCALNET);
     run(
         &net,
-        &(examples()[..3].concat() + "cp -a finance forgetful"),
+        &(examples()[..3].concat() + "cp -a finance forgetful; rm forgetful/signer-id"),
     );
     let (cold, shop) = (cold(&net), net.address("shop"));
     let [small, large] =

@@ -7,6 +7,7 @@ use lantern_protocol::{
     api::{BINARY, Code, Problem},
     decode,
 };
+use mime::Mime;
 use reqwest::{
     RequestBuilder, Response, StatusCode, Url,
     header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderValue},
@@ -172,8 +173,10 @@ impl Gateway {
         let response = self
             .send(request.header(ACCEPT, BINARY), StatusCode::OK)
             .await?;
-        match response.headers().get(CONTENT_TYPE) {
-            Some(kind) if kind == BINARY => self.bytes(response).await.map(Form::Binary),
+        let kind =
+            (response.headers().get(CONTENT_TYPE)).and_then(|it| it.to_str().ok()?.parse().ok());
+        match kind.as_ref().map(Mime::essence_str) {
+            Some(BINARY) => self.bytes(response).await.map(Form::Binary),
             _ => self.body(response).await.map(Form::Json),
         }
     }

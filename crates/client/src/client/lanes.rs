@@ -14,6 +14,8 @@ use lantern_protocol::{
     Nonce, SignedTransfer, Slot, api::LanesView,
 };
 use lantern_wallet_rules::{Hold, Row, Rules};
+use std::time::Duration;
+use tokio::time::timeout;
 
 /// How many lanes are read at once.
 const READS_AT_ONCE: usize = 8;
@@ -21,6 +23,10 @@ const READS_AT_ONCE: usize = 8;
 /// The most transfers that one gateway may show, since each costs a signature to check: three rivals for each slot of a
 /// closed lane and of the highest, and their openings.
 const MAX_SHOWN: usize = 8 * MAX_RUN;
+
+/// How long a payment waits for the account's undecided list. Strangers can make the list long, and can use up the
+/// validators' ration of long lists, so no payment may depend on it.
+const LIST_WAIT: Duration = Duration::from_secs(1);
 
 /// All the rows of an account.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -149,6 +155,24 @@ impl Client {
         self.ask_any(|it| self.shown_at(it, account)).await.concat()
     }
 
+    /// What shows whether it is a contest of `owner`'s own that makes its `top` row undecided.
+    pub(crate) async fn contest_of(&self, owner: Address, top: &Row) -> Vec<SignedTransfer> {
+        let next = owner.lane(0).slot(top.next);
+        let wait = LIST_WAIT.min(self.time_left() / 4);
+        let list = timeout(wait, self.undecided(owner, before(next))).await;
+        let list = list.ok().and_then(Result::ok);
+
+        let items = list.iter().flat_map(|list| &list.transfers);
+        let shown = items.flat_map(|it| [it.transfer, it.proof.first, it.proof.second]);
+        let mut shown: Vec<_> = shown.filter(|it| it.transfer.sender == owner).collect();
+        // No list names an opening, or what one blocks.
+        if list.is_none_or(|list| list.unlisted > 0) {
+            // The same ration covers these, so no payment may depend on them either.
+            shown.extend(self.shown_by_any(owner).await);
+        }
+        shown
+    }
+
     async fn shown_at(
         &self,
         gateway: Gateway,
@@ -209,7 +233,7 @@ pub(crate) fn new_query(lane: Lane) -> LaneQuery {
 ///
 /// An undecided list is in that order, and also holds frozen accounts' payments to its account, of which an attacker can
 /// make any number. So whoever wants an account's own contest starts the list here.
-pub(crate) fn before(
+fn before(
     Slot {
         mut sender,
         sequence,

@@ -3,7 +3,7 @@
 //! A key is derived each time that it signs, so a payment needs no table. Only deposits do. That is kept on disk, sealed
 //! with the phrase so that nobody without it can slip in an address, and is loaded when first needed.
 
-use super::{Keyring, inbox};
+use super::{Keyring, inbox, outbox};
 use crate::Error;
 use futures_util::{StreamExt as _, stream};
 use hashbrown::HashTable;
@@ -122,6 +122,16 @@ impl Keyring {
             // They are followed from here on, and the read counts whatever came before.
             table.extend(first, &addresses);
             let balances = self.client.read_many(&addresses).await?;
+
+            let funded = (first..)
+                .zip(&balances)
+                .filter(|it| it.1.counters.credited > 0);
+            let funded = Vec::from_iter(funded.map(|it| it.0));
+            (self
+                .shared
+                .outbox
+                .run(move |db| outbox::note_restored(db, &funded)))
+            .await?;
 
             let bytes = Vec::from_iter(addresses.iter().flat_map(|it| it.0));
             let seal = self.shared.branch.seal(&[&first.to_le_bytes(), &bytes]);

@@ -4,7 +4,7 @@
 use super::store::{keep, next_bundle, receipt_in};
 use crate::{Fate, Sent, column::column};
 use lantern_protocol::{
-    Address, Bundle, Digest, Lane, Receipt, Reference, SignedTransfer, Transfer, encode,
+    Bundle, Digest, Lane, Receipt, Reference, SignedTransfer, Transfer, encode,
 };
 use lantern_wallet_rules::{Asked, Books, Contents, Earlier, contents, stamp};
 use rusqlite::{Connection, OptionalExtension as _, Result, Row, params};
@@ -31,6 +31,16 @@ pub const SCHEMA: &str = "
     CREATE INDEX stamps ON sent (account, reference) WHERE reference NOTNULL;
     CREATE INDEX alike ON sent (account, contents) WHERE contents NOTNULL;
     CREATE TABLE places (account INTEGER, indexer TEXT, cursor TEXT NOT NULL, PRIMARY KEY (account, indexer));";
+
+/// Adds `restored`: the accounts that had money when they were opened here.
+pub fn upgrade(db: &Connection) -> Result<()> {
+    db.execute_batch("CREATE TABLE IF NOT EXISTS restored (account INTEGER PRIMARY KEY)")
+}
+
+pub fn note_restored(db: &Connection, accounts: &[u32]) -> Result<()> {
+    let mut insert = db.prepare_cached("INSERT OR IGNORE INTO restored VALUES (?)")?;
+    (accounts.iter()).try_for_each(|it| insert.execute([it]).map(drop))
+}
 
 /// The account under which `places` has where the whole network's transfers were left.
 pub const EVERY_ACCOUNT: u32 = u32::MAX;
@@ -70,21 +80,34 @@ pub fn books(db: &Connection, account: u32, asked: Option<Asked<'_>>) -> Result<
         }
     }
 
-    let mut last = db.prepare_cached(
-        "SELECT sequence FROM sent WHERE account = ? AND sequence < ? AND bundle NOTNULL
-         ORDER BY sequence DESC LIMIT 1",
-    )?;
+    let mut last = db.prepare_cached(&format!(
+        "{EARLIER} WHERE account = ? AND sequence < ? AND bundle NOTNULL ORDER BY sequence DESC LIMIT 1"
+    ))?;
     let mut end = i64::MAX as u64;
     while end > 0
-        && let Some(sequence) =
-            (last.query_row([account.into(), end], |it| it.get(0))).optional()?
+        && let Some((last, _)) = (last.query_row([account.into(), end], earlier)).optional()?
     {
-        let lane = Address::default().lane(0).slot(sequence).lane();
-        books.newest.get_or_insert(sequence);
+        let lane = last.transfer.lane();
+        books.newest.get_or_insert(last);
         books.unproved.push(unproved(db, account, lane)?);
         end = lane.first();
     }
+    let mut restored = db.prepare_cached("SELECT 1 FROM restored WHERE account = ?")?;
+    books.is_restored = books.newest.is_none() && restored.exists([account])?;
     Ok(books)
+}
+
+/// A pending `transfer`, with the signature that is stored for it.
+pub fn signed(
+    db: &Connection,
+    account: u32,
+    transfer: &Transfer,
+) -> Result<Option<SignedTransfer>> {
+    let mut select = db.prepare_cached(
+        "SELECT signed FROM sent WHERE account = ?1 AND sequence = ?2 AND substr(signed, 1, length(?3)) = ?3",
+    )?;
+    let values = params![account, transfer.sequence, transfer.to_bytes()];
+    select.query_row(values, |row| column(row, 0)).optional()
 }
 
 /// The first slot of `lane` that has no receipt, but for its opening.
@@ -115,11 +138,11 @@ pub fn unproved(db: &Connection, account: u32, lane: Lane) -> Result<u64> {
     Ok(next)
 }
 
-/// Stores a transfer that is yet to be sent, unless its slot or its key is taken. Says whether it did.
+/// Stores a transfer that is yet to be sent, unless its slot or its key is taken. A marker has no key. Says whether it did.
 pub fn insert(
     db: &Connection,
     account: u32,
-    key: &str,
+    key: Option<&str>,
     signed: &SignedTransfer,
     is_whole: bool,
 ) -> Result<bool> {
@@ -132,7 +155,8 @@ pub fn insert(
         reference,
         ..
     } = signed.transfer;
-    let contents = (reference != stamp(sender, key)).then(|| hash(contents(&signed.transfer)));
+    let unstamped = key.filter(|key| reference != stamp(sender, key));
+    let contents = unstamped.map(|_| hash(contents(&signed.transfer)));
     let values = params![account, sequence, key, encode(signed), is_whole, contents];
     Ok(insert.execute(values)? > 0)
 }
@@ -192,10 +216,11 @@ pub fn name(db: &Connection, account: u32, sequence: u64, key: &str) -> Result<(
     update.execute(params![key, account, sequence]).map(drop)
 }
 
-/// Drops a pending row that is void.
-pub fn forget(db: &Connection, account: u32, sequence: u64) -> Result<()> {
-    let delete = "DELETE FROM sent WHERE account = ? AND sequence = ? AND bundle ISNULL";
-    db.execute(delete, [account.into(), sequence]).map(drop)
+/// Drops a pending row that can never move money, whichever slot it is filed under.
+pub fn forget(db: &Connection, account: u32, transfer: &Transfer) -> Result<()> {
+    let delete = "DELETE FROM sent INDEXED BY pending
+                  WHERE account = ?1 AND bundle ISNULL AND substr(signed, 1, length(?2)) = ?2";
+    (db.execute(delete, params![account, transfer.to_bytes()])).map(drop)
 }
 
 pub fn find(db: &Connection, key: &str) -> Result<Option<Sent>> {

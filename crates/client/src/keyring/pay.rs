@@ -3,8 +3,10 @@
 use super::{Keyring, Screened, outbox};
 use crate::{Client, Error, Fate, Hint, Payment, Rows, Wallet, format_money, wallet::bundle};
 use futures_util::{StreamExt as _, stream};
-use lantern_protocol::{Address, MAX_BATCH, SecretKey, SignedTransfer, Slot, Transfer, api::Code};
-use lantern_wallet_rules::{Asked, Books, Row, Turn};
+use lantern_protocol::{
+    Address, MAX_BATCH, SecretKey, SignedTransfer, Slot, Transfer, Verify as _, api::Code,
+};
+use lantern_wallet_rules::{Asked, Books, CALL_OFF, Row, Turn};
 use std::collections::HashMap;
 use tokio::{
     sync::mpsc,
@@ -24,11 +26,13 @@ struct Payer<'a> {
     client: Client,
     /// The key of the payment, and its transfer for any slot. There is none if the call only finishes what is pending.
     asked: Option<(String, Transfer)>,
-    /// A slot whose transfer was refused, and the rivals that were shown for it.
+    /// A slot whose transfer was refused, or for which another may be on its way, and what was shown of it.
     refused: Option<(u64, Vec<SignedTransfer>)>,
     /// The next slot as it was when the caller's word was needed. The word covers nothing that has settled since.
     word_at: Option<u64>,
-    has_sent: bool,
+    looked_at: Option<u64>,
+    /// The slot in which the payment was last pending, during this call.
+    pending_at: Option<u64>,
 }
 
 impl Keyring {
@@ -171,7 +175,8 @@ impl Keyring {
             asked,
             refused: None,
             word_at: None,
-            has_sent: false,
+            looked_at: None,
+            pending_at: None,
         };
         payer.run().await
     }
@@ -192,11 +197,16 @@ impl Payer<'_> {
         loop {
             let asked = self.asked.clone();
             let books = store.run(move |db| outbox::books(db, account, ask(&asked)));
-            let books = books.await?;
+            let books = Books {
+                looked_at: self.looked_at,
+                ..books.await?
+            };
+            let own = (books.pending.iter()).find(|it| it.key == Some(self.id()));
+            self.pending_at = own.map(|it| it.transfer.sequence).or(self.pending_at);
             let (turn, top) = match books.verdict(ask(&self.asked)) {
                 Some(turn) => (turn, Row::default()),
                 None => {
-                    let Rows { top, closed } = self.rows().await?;
+                    let Rows { top, closed } = self.rows(&books).await?;
                     let has_word = self.word_at == Some(top.next);
                     let turn = rules.turn(ask(&self.asked), &books, (&top, &closed), has_word);
                     (turn, top)
@@ -232,8 +242,8 @@ impl Payer<'_> {
                         self.client.deliver(&receipt).await?;
                     }
                 }
-                Turn::Void(Transfer { sequence, .. }) => {
-                    (store.run(move |db| outbox::forget(db, account, sequence))).await?;
+                Turn::Void(transfer) => {
+                    (store.run(move |db| outbox::forget(db, account, &transfer))).await?;
                 }
                 Turn::Held(transfer) => return Err(self.client.held_error(&transfer)),
                 Turn::Alike(first) => {
@@ -242,16 +252,18 @@ impl Payer<'_> {
                 }
                 Turn::MayBeHeld(sequence) => self.doubt(&top, Error::MayBeHeld(sequence))?,
                 Turn::Unfunded(spare) => return Err(self.unfunded(spare)),
-                Turn::Send(transfer) => {
-                    // Signing is deterministic, so these are the bytes that were stored.
-                    self.send(transfer.sign(self.client.network(), &self.key))
-                        .await?;
+                Turn::Look => self.look(&books, &top).await?,
+                Turn::Send(transfer) => self.send_stored(transfer).await?,
+                Turn::Mark(marker) => {
+                    self.check(&top).await?;
+                    // The word covers what this call itself adds to the history.
+                    if self.sign_and_send(marker, None, &books, &top).await? {
+                        self.word_at = self.word_at.map(|at| at + u64::from(at == top.next));
+                    }
                 }
                 Turn::Sign(transfer) => {
-                    let is_whole = books.gap(&top).is_empty();
-                    if let Some(signed) = self.sign(transfer, &top, is_whole).await?
-                        && self.send(signed).await?
-                    {
+                    self.check(&top).await?;
+                    if (self.sign_and_send(transfer, Some(self.id()), &books, &top)).await? {
                         return Ok(Some(transfer));
                     }
                 }
@@ -275,7 +287,7 @@ impl Payer<'_> {
 
     /// Fails with `error`, unless the caller's word covers all that `top` shows. It does not if the account has paid since.
     fn doubt(&mut self, top: &Row, error: Error) -> Result<(), Error> {
-        if !self.keyring.not_paid_before || self.has_sent || self.word_at.is_some() {
+        if !self.keyring.not_paid_before || self.pending_at.is_some() || self.word_at.is_some() {
             return Err(error);
         }
         self.word_at = Some(top.next);
@@ -302,8 +314,26 @@ impl Payer<'_> {
         })
     }
 
+    /// Asks what else the key has signed. The next read sees to anything that is still open.
+    async fn look(&mut self, books: &Books, top: &Row) -> Result<(), Error> {
+        let late = |_| Error::Unanswered(Hint::own("too many accounts are looking for locks"));
+        let alone = timeout(self.client.time_left(), self.keyring.shared.alone.acquire()).await;
+        let (_alone, address) = (alone.map_err(late)?, self.key.address());
+        let mut shown = match top.undecided {
+            true => self.client.contest_of(address, top).await,
+            false => Vec::new(),
+        };
+        if !books.is_alone(top) {
+            shown.extend(self.client.shown(address).await?);
+        }
+        shown.retain(|it| it.transfer.sequence >= top.next);
+        self.refused = (!shown.is_empty()).then_some((u64::MAX, shown));
+        self.looked_at = Some(top.next);
+        Ok(())
+    }
+
     /// The account's rows, once nothing stands in the way of a payment.
-    async fn rows(&mut self) -> Result<Rows, Error> {
+    async fn rows(&mut self, books: &Books) -> Result<Rows, Error> {
         let (address, shared) = (self.key.address(), &self.keyring.shared);
         let top = self.read(address).await?;
         let refused = self.refused.take().filter(|it| it.0 >= top.next);
@@ -321,22 +351,30 @@ impl Payer<'_> {
         };
         let (path, client, key) = (folder.clone(), self.client.clone(), self.key.clone());
         let wallet = spawn_blocking(move || Wallet::lent(&path, client, key)).await;
-        let rows = (wallet.expect("opening does not panic")?.make_way(shown)).await?;
-        if rows.top.lane() == 0 {
+        let wallet = wallet.expect("opening does not panic")?;
+        let has_own = (books.pending.iter()).any(|it| it.transfer.sequence >= top.next);
+        let (rows, is_idle) = wallet.make_way(shown, has_own).await?;
+        if is_idle {
             _ = std::fs::remove_dir_all(folder);
         }
         Ok(rows)
     }
 
-    /// Makes the checks that are left, and then signs and stores `transfer`. There is none if its slot or key was taken meanwhile.
-    async fn sign(
-        &self,
-        transfer: Transfer,
-        top: &Row,
-        is_whole: bool,
-    ) -> Result<Option<SignedTransfer>, Error> {
-        let (network, shared) = (self.client.network(), &self.keyring.shared);
-        let (account, recipient) = (self.account, transfer.recipient);
+    /// Makes the checks of the payment that the rules do not.
+    async fn check(&self, top: &Row) -> Result<(), Error> {
+        // Its owner's last word was to cancel it, so only a new call may pay it.
+        if let Some(slot) = self.pending_at
+            && let Some(winner) = self.keyring.own_receipt(self.account, slot..=slot).await?
+            && winner.transfer().reference == CALL_OFF
+        {
+            return Err(Error::Beaten(winner.into()));
+        }
+        let (id, asked) = self.asked.clone().expect("only a payment is checked");
+        let transfer = Transfer {
+            sequence: top.next,
+            ..asked
+        };
+        let (network, account, recipient) = (self.client.network(), self.account, asked.recipient);
         transfer.check_fields()?;
         if !recipient.is_point() {
             return Err(Error::Unspendable(recipient));
@@ -346,7 +384,6 @@ impl Payer<'_> {
             let reserve = format_money(reserve, network);
             return Err(Error::RecipientUnopened { recipient, reserve });
         }
-        let id = self.id();
         if !self.keyring.not_paid_before {
             let folder = self.keyring.shared.lent.with_file_name("");
             crate::former::check_unpaid(&folder, network, [&id].into_iter()).await?;
@@ -368,17 +405,51 @@ impl Payer<'_> {
         if held > slack {
             return Err(self.unfunded(spare.saturating_sub(held)));
         }
+        Ok(())
+    }
 
-        let signed = transfer.sign(network, &self.key);
-        let insert = move |db: &_| outbox::insert(db, account, &id, &signed, is_whole);
-        Ok(shared.outbox.run(insert).await?.then_some(signed))
+    /// Says whether `transfer` is confirmed. It is not even sent if its slot or `key` was taken meanwhile.
+    async fn sign_and_send(
+        &mut self,
+        transfer: Transfer,
+        key: Option<String>,
+        books: &Books,
+        top: &Row,
+    ) -> Result<bool, Error> {
+        let (account, is_whole) = (self.account, books.gap(top).is_empty());
+        let (signed, is_payment) = (
+            transfer.sign(self.client.network(), &self.key),
+            key.is_some(),
+        );
+        let insert = move |db: &_| outbox::insert(db, account, key.as_deref(), &signed, is_whole);
+        if !self.keyring.shared.outbox.run(insert).await? {
+            return Ok(false);
+        }
+        self.pending_at = is_payment.then_some(transfer.sequence).or(self.pending_at);
+        self.send(signed).await
+    }
+
+    /// No passphrase guards the outbox, so nothing is signed for being found there. A row that does not bear this key's
+    /// signature is dropped, as an old copy of the folder would lack it.
+    async fn send_stored(&mut self, transfer: Transfer) -> Result<(), Error> {
+        let (store, account) = (&self.keyring.shared.outbox, self.account);
+        let signed = store.run(move |db| outbox::signed(db, account, &transfer));
+        let is_genuine = |it: &SignedTransfer| {
+            transfer.sender == self.key.address() && it.verify(self.client.network()).is_ok()
+        };
+        if let Some(signed) = signed.await?.filter(is_genuine) {
+            return self.send(signed).await.map(drop);
+        }
+        tracing::warn!(
+            "dropping a row of account {account} that its key did not sign: {transfer:?}"
+        );
+        self.refused = Some((u64::MAX, Vec::new()));
+        (store.run(move |db| outbox::forget(db, account, &transfer))).await
     }
 
     /// Sends a stored transfer, and stores what is proved of its slot. Says whether it is confirmed.
     async fn send(&mut self, signed: SignedTransfer) -> Result<bool, Error> {
         let (account, shared) = (self.account, &self.keyring.shared);
-        self.has_sent |=
-            ask(&self.asked).is_some_and(|it| it.transfer.reference == signed.transfer.reference);
         let late = |_| Error::Pending(Hint::own("no gateway has given its receipt in time"));
         let streamed = timeout(
             self.client.time_left(),

@@ -8,12 +8,12 @@
 //!   receipt shows which it was.
 //! - If another copy has only signed for it, the two are rivals. A gateway could hide that from a read too.
 //! - If that copy signed the very same bytes, its receipt would pass for this payment's. So it reads after the tap,
-//!   unless the same bytes [mean the same payment](Wallet::is_told_by_its_bytes).
+//!   unless the payment gets a nonce, or follows a marker.
 //! - If that copy has closed the lane, and paid this id on its user's word, what the lane holds could pay it again. So
-//!   no glance serves a payment that has a key.
+//!   a payment that has a key always reads after the tap.
 //!
 //! The read also stays in a folder that has lately seen another copy, and wherever anything is left to see to. Such a wallet
-//! can [read ahead](Wallet::prepare), while its payer looks at the price.
+//! can [read ahead](Wallet::prepare), while its payer looks at the price. That read is as old as a glance may be false.
 
 use super::{
     Payment, SHORT, Wallet,
@@ -23,12 +23,11 @@ use super::{
 };
 use crate::{Client, Error};
 use lantern_protocol::Address;
-use lantern_wallet_rules::{order_of, stamp};
 use std::{sync::Mutex, time::SystemTime};
 
 impl Wallet {
     /// Makes the read that the next payment may need. Call it when a payer is shown a price, and again every few seconds:
-    /// it serves one payment, for an eighth of the timeout. It does nothing while the wallet is locked, or a payment is pending.
+    /// it serves one payment that has no key, for an eighth of the timeout. It does nothing while the wallet is locked, or a payment is pending.
     pub async fn prepare(&self) -> Result<(), Error> {
         if self.is_locked() || !self.pending(1).await?.is_empty() {
             return Ok(());
@@ -49,8 +48,7 @@ impl Wallet {
         if self.recent().await?.is_some() {
             return Ok(self);
         }
-        // A deposit follows a marker, which no other copy can have signed.
-        if !self.is_deposit && !self.is_told_by_its_bytes(payment) {
+        if payment.key.is_some() || !(self.is_deposit || payment.gets_nonce(self.is_in_order)) {
             return Ok(self);
         }
         let network = self.client.network();
@@ -64,7 +62,7 @@ impl Wallet {
             return Ok(wallet);
         }
 
-        if payment.key.is_some() || self.is_deposit || self.not_paid_before || self.is_locked() {
+        if self.is_deposit || self.not_paid_before || self.is_locked() {
             return Ok(self);
         }
         let (client, address, payment) = (self.client.clone(), self.address(), payment.clone());
@@ -82,15 +80,6 @@ impl Wallet {
             recent: Some(Mutex::new(Some(recent)).into()),
             ..self.clone()
         }
-    }
-
-    /// Whether a transfer with the bytes that `payment` is signed as can only be that payment, whichever copy of the key signed it.
-    fn is_told_by_its_bytes(&self, payment: &Payment) -> bool {
-        let terms = (payment.recipient, payment.amount, payment.reference);
-        let is_its_name = |key: &String| {
-            payment.reference == stamp(self.address(), key) || order_of(key) == Some(terms)
-        };
-        payment.gets_nonce(self.is_in_order) || payment.key.iter().any(is_its_name)
     }
 }
 

@@ -43,7 +43,12 @@ pub trait OutsideSigner: Send + 'static {
 
 pub(super) enum Key {
     AtHand(Box<SecretKey>),
-    Outside(Mutex<Signers>, OnceCell<Arc<Sealer>>),
+    /// Also the openings, refunds and call-offs that the rules have given in this process.
+    Outside(
+        Mutex<Signers>,
+        OnceCell<Arc<Sealer>>,
+        std::sync::Mutex<HashSet<Transfer>>,
+    ),
 }
 
 impl From<SecretKey> for Key {
@@ -61,9 +66,22 @@ impl Key {
         }
     }
 
+    /// As [`Self::to_store`], for an opening, a refund or a call-off. That is sealed only when it is to be sent.
+    pub fn decide(&self, network: &Network, transfer: Transfer) -> SignedTransfer {
+        if let Self::Outside(.., decided) = self {
+            decided.lock().expect("no holder panics").insert(transfer);
+        }
+        self.to_store(network, transfer)
+    }
+
+    /// Whether this has [decided](Self::decide) on `transfer`, and left it blank.
+    pub fn has_decided(&self, transfer: &Transfer) -> bool {
+        matches!(self, Self::Outside(.., decided) if decided.lock().expect("no holder panics").contains(transfer))
+    }
+
     /// What seals blank rows, if this stores any.
     pub async fn sealer(&self, wait: impl Fn() -> Duration) -> Result<Option<Arc<Sealer>>, Error> {
-        let Self::Outside(_, sealer) = self else {
+        let Self::Outside(_, sealer, _) = self else {
             return Ok(None);
         };
         let appoint = || async {
@@ -93,7 +111,7 @@ impl Key {
     ) -> Result<Vec<Signature>, SignerError> {
         let signers = match self {
             Self::AtHand(key) => return Ok(all.iter().map(|it| it.sign(key)).collect()),
-            Self::Outside(signers, _) => signers,
+            Self::Outside(signers, ..) => signers,
         };
         let late = |_| "it has not answered in time";
         let current = signers.lock().await.current.clone();
@@ -195,7 +213,7 @@ impl Wallet {
         }
         let signers = Signers::new(Box::new(signer), address);
         Ok(Self {
-            key: Some(Key::Outside(signers.into(), OnceCell::new()).into()),
+            key: Some(Key::Outside(signers.into(), OnceCell::new(), Default::default()).into()),
             ..self
         })
     }
@@ -273,7 +291,7 @@ impl Wallet {
         for _ in 0..2 {
             let signing = key.sign(vec![signable.clone()], || self.client.time_left());
             signatures.extend(signing.await.map_err(Error::Signer)?);
-            if let Key::Outside(signers, _) = &**key {
+            if let Key::Outside(signers, ..) = &**key {
                 let outside = signers.lock().await.current.clone();
                 outside.lock().await.made.remove(&signable);
             }

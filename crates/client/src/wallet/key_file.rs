@@ -96,6 +96,7 @@ impl KeyFile {
             .mode(0o700)
             .create(folder)?;
 
+        super::offline::name_folder(folder)?;
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all(&serde_json::to_vec_pretty(self)?)?;
         draft.as_file().sync_all()?;

@@ -22,12 +22,24 @@ impl Wallet {
         Ok(Self { key, ..wallet })
     }
 
-    /// Learns what gateways have `shown`, and does what the rules say until the account can pay. Returns its rows.
-    pub(crate) async fn make_way(&self, shown: Vec<SignedTransfer>) -> Result<Rows, Error> {
+    /// Learns what gateways have `shown`, and does what the rules say until the account can pay. It finishes what is known for
+    /// the next slot, unless the keyring `has_own` for that. Returns the rows, and whether it knows of nothing that is still open.
+    pub(crate) async fn make_way(
+        &self,
+        shown: Vec<SignedTransfer>,
+        has_own: bool,
+    ) -> Result<(Rows, bool), Error> {
         self.learn(shown).await?;
-        let top = self.clear_way(Wish::default()).await?;
-        let mut closed = self.transact(|books| Ok(books.rows()?.closed)).await?;
-        closed.retain(|row| row.lane() < top.lane());
-        Ok(Rows { top, closed })
+        loop {
+            let top = self.clear_way(Wish::default()).await?;
+            let books = self.transact(|books| Ok((books.rows()?.closed, books.all_known()?)));
+            let (mut closed, known) = books.await?;
+            if has_own || known.at(top.next).is_empty() {
+                closed.retain(|row| row.lane() < top.lane());
+                let is_idle = top.lane() == 0 && known.iter().next().is_none();
+                return Ok((Rows { top, closed }, is_idle));
+            }
+            self.finish_pending().await?;
+        }
     }
 }

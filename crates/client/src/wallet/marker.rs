@@ -1,67 +1,141 @@
-//! Deposits. Their reference is fixed, and each is a new payment, so two copies of a key could sign the same bytes and
-//! both take one receipt for their own.
-//!
-//! So a deposit is signed only for the slot just after its own call's *marker*: a confirmed payment to oneself with a
-//! nonce. Only one copy's marker can have that slot.
+//! Paying [a marker](lantern_wallet_rules::marker) before payments whose bytes another copy could sign for something else.
+//! A deposit with no key is a new payment each time, so its marker is random. One marker serves a run of a list.
 
-use super::{Payment, Wallet, paid::unsigned, sync::Synced};
+use super::{
+    Fate, Payment, Wallet,
+    outbox::Transaction,
+    paid::{lookup, unsigned},
+    sync::Synced,
+};
 use crate::Error;
-use lantern_protocol::SignedTransfer;
+use lantern_protocol::{SignedTransfer, Transfer, entropy};
+use lantern_wallet_rules::{is_marker, marker, order_of};
 use std::slice;
 
-/// A marker's amount.
-const MARKER: u64 = 1;
-
 impl Wallet {
-    /// As [`Self::vet_and_sign`], for a deposit.
-    pub(super) async fn sign_deposit(
+    /// As [`Self::vet_and_sign`], and first pays a marker if `payments` need one.
+    pub(super) async fn mark_and_sign<F: Future<Output = Result<Option<Synced>, Error>>>(
         &self,
-        deposit: &Payment,
+        payments: &[Payment],
+        vet: impl Fn() -> F,
     ) -> Result<(Vec<SignedTransfer>, usize), Error> {
-        let payments = slice::from_ref(deposit);
+        if self.marker_of(payments).is_none() {
+            return self.vet_and_sign(payments, vet).await;
+        }
         // No other task may take the slot after the marker. If another process does, this pays a new one.
         let _alone = self.signing.write().await;
-        let mark = || async {
-            let synced = self.vet(payments, self.opened_at).await?;
-            let asked = payments.to_vec();
-            let new = self.transact(move |books| unsigned(&books, &asked));
-            if new.await?.is_empty() {
-                return Ok(synced);
-            }
-            let synced = match synced.or(self.recent().await?) {
-                Some(synced) => synced,
-                None => self.sync_before_signing().await?,
-            };
-            self.check_signable(payments, Some(synced)).await?;
-            let marker = self.pay_marker(synced).await?;
-            Ok(Some(Synced {
-                credited: synced.credited + u128::from(MARKER),
-                only_slot: Some(marker + 1),
-                ..synced
-            }))
-        };
+        let mark = || Box::pin(self.mark(payments, &vet));
         self.vet_and_sign_now(payments, mark).await
     }
 
-    /// Returns the slot of a new marker, once that is confirmed.
-    async fn pay_marker(&self, synced: Synced) -> Result<u64, Error> {
+    /// The marker of the first of `payments` that needs one.
+    fn marker_of(&self, payments: &[Payment]) -> Option<Transfer> {
+        let random = || (self.is_deposit).then(|| marker(self.address(), entropy::fresh()));
+        let mut fixed = (payments.iter()).filter(|it| !it.gets_nonce(self.is_in_order));
+        fixed.find_map(|it| match it.key {
+            Some(_) => self.asker().about(it).marker(),
+            None => random(),
+        })
+    }
+
+    /// Vets `payments`, and sees that the account's last slot is one that only they can follow.
+    async fn mark<F: Future<Output = Result<Option<Synced>, Error>>>(
+        &self,
+        payments: &[Payment],
+        vet: impl Fn() -> F,
+    ) -> Result<Option<Synced>, Error> {
+        loop {
+            let (vetted, asked) = (vet().await?, payments.to_vec());
+            let new = self.transact(move |books| unsigned(&books, &asked));
+            let Some(marker) = self.marker_of(&new.await?) else {
+                return Ok(vetted);
+            };
+            let synced = match vetted.or(self.recent().await?) {
+                Some(synced) => synced,
+                None => self.sync_before_signing().await?,
+            };
+            let (next, asked) = (synced.tally.next, payments.to_vec());
+            match (self.transact(move |books| last_slot(&books, next, marker, &asked))).await? {
+                Last::Theirs => {
+                    let only_slot = Some(next);
+                    return Ok(Some(Synced {
+                        only_slot,
+                        ..synced
+                    }));
+                }
+                // It may be another process's, which then has the time of a read to take the next slot.
+                Last::PendingMarker(pending) => {
+                    self.confirm_marker(pending).await?;
+                    self.set_recent(None);
+                }
+                Last::Other => return self.pay_marker(marker, payments, synced).await.map(Some),
+            }
+        }
+    }
+
+    async fn pay_marker(
+        &self,
+        marker: Transfer,
+        payments: &[Payment],
+        synced: Synced,
+    ) -> Result<Synced, Error> {
+        self.check_signable(payments, Some(synced)).await?;
+        let payment = Payment {
+            reference: marker.reference,
+            ..Payment::of(&marker, None)
+        };
         let wallet = Self {
             till: None,
+            is_in_order: false,
             ..self.clone()
         };
-        let marker = Payment {
-            recipient: self.address(),
-            amount: MARKER,
-            ..Payment::default()
-        };
-        let signing = wallet.sign_unless(1, slice::from_ref(&marker), Some(synced), |_| Ok(false));
+        let signing = wallet.sign_unless(1, slice::from_ref(&payment), Some(synced), |_| Ok(false));
         let marker = signing.await?.0[0].transfer;
-        // However a marker ends, the deposit is not signed, and another copy may be about to make it.
-        match wallet.confirm(marker).await {
-            Ok(_) => Ok(marker.sequence),
+        wallet.confirm_marker(marker).await?;
+        Ok(Synced {
+            credited: synced.credited + u128::from(marker.amount),
+            only_slot: Some(marker.sequence + 1),
+            ..synced
+        })
+    }
+
+    /// However a marker ends, its payment is not signed, and another copy may be about to make it.
+    async fn confirm_marker(&self, marker: Transfer) -> Result<(), Error> {
+        match self.confirm(marker).await {
+            Ok(_) => Ok(()),
             Err(Error::Pending(hint)) => Err(Error::Unanswered(hint)),
             Err(Error::Beaten(_) | Error::Void(_) | Error::ReceiptExpired) => Err(Error::Overtaken),
             Err(error) => Err(error),
         }
     }
+}
+
+/// What the account's last slot holds.
+enum Last {
+    /// The marker of the payments, or one of them that is no order.
+    Theirs,
+    PendingMarker(Transfer),
+    Other,
+}
+
+fn last_slot(
+    books: &Transaction<'_>,
+    next: u64,
+    marker: Transfer,
+    payments: &[Payment],
+) -> Result<Last, Error> {
+    let Some(sequence) = next.checked_sub(1) else {
+        return Ok(Last::Other);
+    };
+    let Some(certified) = books.receipt(sequence)?.map(|it| *it.transfer()) else {
+        let pending = (books.by_sequence(sequence)?).filter(|it| it.fate == Fate::Pending);
+        let pending = pending.map(|it| it.signed.transfer).filter(is_marker);
+        return Ok(pending.map_or(Last::Other, Last::PendingMarker));
+    };
+    let mut is_theirs = certified == Transfer { sequence, ..marker };
+    for payment in payments {
+        is_theirs |= payment.key.as_deref().and_then(order_of).is_none()
+            && lookup(books, payment)?.is_some_and(|it| it.signed.transfer == certified);
+    }
+    Ok(if is_theirs { Last::Theirs } else { Last::Other })
 }

@@ -149,7 +149,9 @@ impl Wallet {
             debited: synced.tally.debited + u128::from(amount),
         };
         let (signed, tally) = (after(amount), after(winner.amount));
-        if available(self.client.network(), synced.credited, tally) == 0 {
+        let is_back = winner.recipient == winner.sender;
+        let credited = synced.credited + u128::from(if is_back { winner.amount } else { 0 });
+        if available(self.client.network(), credited, tally) == 0 {
             return Ok(None);
         }
         self.transact(move |books| {
@@ -158,6 +160,7 @@ impl Wallet {
             }
             books.set_tally(tally)?;
             Ok(Some(Synced {
+                credited,
                 tally,
                 settled: tally.next,
                 ..synced

@@ -14,7 +14,7 @@ use super::{
     paid::paid_as_link,
     sign::afford,
 };
-use crate::{Client, Error, Payment, client::new_query};
+use crate::{Client, Error, Payment, client::new_query, keyring};
 use lantern_protocol::{
     Address, Counters, Lane, LaneProof, LaneQuery, Network, Nonce, ProvedRoster, Reference,
     SignedTransfer, Transfer,
@@ -22,6 +22,7 @@ use lantern_protocol::{
 use lantern_wallet_rules::{Asked, Row, Till};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range, path::Path};
+pub(super) use witness::name_folder;
 use witness::{MEMORY, Witness};
 
 const PASSED: Error = Error::BadDraft("the draft is for a slot that this wallet has passed");
@@ -206,6 +207,7 @@ pub struct OfflineWallet {
 impl OfflineWallet {
     /// Opens the wallet that [`KeyFile::create`] made in `folder`.
     pub fn open(folder: &Path, network: Network) -> Result<Self, Error> {
+        keyring::check_none_in(folder, &network)?;
         let (file, outbox) = super::open_folder(folder, &network)?;
         Ok(Self {
             witness: Witness::of(folder, &network).map_err(|it| Error::File(folder.into(), it))?,

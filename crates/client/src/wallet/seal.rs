@@ -1,6 +1,9 @@
 //! What a wallet does about rows that have no [seal](super::sealer).
 
-use super::{Fate, Payment, Wallet, key::Key, outbox::Transaction, paid::lookup};
+use super::{
+    Fate, Payment, Wallet, key::Key, outbox::Transaction, paid::lookup, pending::held,
+    sealer::is_genuine,
+};
 use crate::{Error, Sent};
 use lantern_protocol::Transfer;
 
@@ -35,12 +38,46 @@ impl Wallet {
             && let Some(sealer) = key.sealer(|| self.client.time_left()).await?
         {
             self.transact(move |books| {
-                rows.iter()
-                    .try_for_each(|it| sealer.seal(&books, &network, it))
+                Ok((rows.iter())
+                    .try_for_each(|it| books.set_seal(it, &sealer.seal(&network, it)))?)
             })
             .await?;
         }
         Ok(())
+    }
+
+    /// Seals an opening, a refund or a call-off, if the rules have given it in this process and it is still known.
+    pub(super) async fn seal_upkeep(&self, transfer: Transfer) -> Result<(), Error> {
+        let Some(key) = self.key.as_ref().filter(|key| key.has_decided(&transfer)) else {
+            return Ok(());
+        };
+        let sealer = key.sealer(|| self.client.time_left()).await;
+        let sealer = sealer.map_err(|error| held(error.to_string()))?;
+        let seal = sealer.map(|it| it.seal(self.client.network(), &transfer));
+        self.transact(move |books| {
+            if let Some((seal, _)) = seal.zip(books.signature_of(&transfer)?) {
+                books.set_upkeep_seal(&transfer, &seal)?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Forgets each blank opening, refund and call-off that has no seal. The rules give again any that is called for.
+    pub(super) async fn drop_unsealed_upkeep(&self) -> Result<(), Error> {
+        let Some(key) = (self.key.clone()).filter(|key| matches!(**key, Key::Outside(..))) else {
+            return Ok(());
+        };
+        let network = self.client.network().clone();
+        self.transact(move |books| {
+            for blank in books.known_blanks()? {
+                if !key.has_decided(&blank.transfer) && !is_genuine(&books, &network, &blank)? {
+                    books.unlearn(&blank.transfer)?;
+                }
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Fails if a new payment would wait behind a row that may not be signed. Every slot before `settled` is settled.

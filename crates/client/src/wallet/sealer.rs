@@ -27,26 +27,20 @@ fn row(network: &Network, transfer: &Transfer) -> Signable {
 }
 
 impl Sealer {
-    pub fn seal(
-        &self,
-        books: &Transaction<'_>,
-        network: &Network,
-        transfer: &Transfer,
-    ) -> Result<(), Error> {
+    pub fn seal(&self, network: &Network, transfer: &Transfer) -> Vec<u8> {
         let signature = row(network, transfer).sign(&self.key);
-        let seal = encode(&(self.key.address(), self.appointment, signature));
-        Ok(books.set_seal(transfer, &seal)?)
+        encode(&(self.key.address(), self.appointment, signature))
     }
 }
 
-/// Whether an outside signer may be asked for `stored`. An opening, a refund or a call-off pays nobody, and has no seal.
+/// Whether an outside signer may be asked for `stored`.
 pub(super) fn is_genuine(
     books: &Transaction<'_>,
     network: &Network,
     stored: &SignedTransfer,
 ) -> Result<bool, Error> {
     let transfer = &stored.transfer;
-    if !stored.is_blank() || transfer.recipient == transfer.sender {
+    if !stored.is_blank() {
         return Ok(true);
     }
     let Some(seal) = books.seal(transfer)? else {

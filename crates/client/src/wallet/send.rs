@@ -28,10 +28,7 @@ impl Wallet {
         let wallet = self.timed(1).sparing_the_read(&payment).await?;
         let payments = slice::from_ref(&payment);
         let vet = || wallet.vet(payments, self.opened_at);
-        let (signed, new) = match self.is_deposit {
-            true => Box::pin(wallet.sign_deposit(&payment)).await?,
-            false => wallet.vet_and_sign(payments, vet).await?,
-        };
+        let (signed, new) = wallet.mark_and_sign(payments, vet).await?;
         let sequence = signed[0].transfer.sequence;
         if new == 0 && self.fate(sequence).await? == Some(Fate::Pending) {
             wallet.check_lane().await?;
@@ -214,7 +211,7 @@ impl Wallet {
                 }
                 Ok(synced)
             };
-            let (signed, count) = self.vet_and_sign(run, vet).await?;
+            let (signed, count) = self.mark_and_sign(run, vet).await?;
             *new += count;
             let sequences = signed.iter().map(|signed| signed.transfer.sequence);
             let asking = self.asking_for(sequences.clone().collect()).await?;

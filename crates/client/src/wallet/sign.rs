@@ -12,9 +12,9 @@ use super::{
     sync::Synced,
     till::AtTill,
 };
-use crate::{Error, Hint, format_money};
+use crate::{Error, Hint, format_money, keyring};
 use lantern_protocol::{Address, MAX_RUN, Network, SignedTransfer, Transfer};
-use lantern_wallet_rules::{names_nothing, nonce, order_of};
+use lantern_wallet_rules::{is_marker, names_nothing, nonce, order_of};
 use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
 
 /// With no more payments than this, their recipients are checked while the account is read.
@@ -162,12 +162,13 @@ impl Wallet {
             let mut sign = |payment: &Payment| {
                 let key = key.as_ref().ok_or(Error::Locked)?;
                 let mut transfer = payment.transfer(asker.sender, tally.next);
-                if payment.gets_nonce(is_in_order) {
+                if payment.gets_nonce(is_in_order) && !is_marker(&transfer) {
                     transfer.reference = nonce(lantern_protocol::entropy::fresh());
                 }
                 let signed = key.to_store(&network, transfer);
                 books.insert(payment.key.as_deref(), &signed)?;
-                (sealer.iter()).try_for_each(|it| it.seal(&books, &network, &signed.transfer))?;
+                (sealer.iter())
+                    .try_for_each(|it| books.set_seal(&transfer, &it.seal(&network, &transfer)))?;
                 (till.iter())
                     .try_for_each(|till| till.store(&books, &network, tally.next, ends))?;
                 tally = Tally {
@@ -203,6 +204,7 @@ impl Wallet {
         let Some(first) = new.first() else {
             return Ok((0, 0));
         };
+        keyring::check_none_in(&self.folder, self.client.network())?;
         let syncing = async {
             match synced.or(self.recent().await?) {
                 Some(synced) => Ok(synced),

@@ -9,11 +9,7 @@ use super::{
     outbox::{Transaction, bundle},
     pending::unfinished,
 };
-use crate::{
-    Client, Error, Hint, Rows,
-    client::{OnContest, before},
-    format_money,
-};
+use crate::{Client, Error, Hint, Rows, client::OnContest, format_money};
 use lantern_protocol::{Equivocation, Network, SignedTransfer, Transfer, api::Code};
 use lantern_wallet_rules::{Closed, Hold, PATIENCE, Row, Step, Wish};
 use std::{
@@ -24,10 +20,6 @@ use std::{
     time::Duration,
 };
 use tokio::time::{Instant, sleep_until, timeout};
-
-/// How long a payment waits for the account's undecided list. Strangers can make the list long, and can use up the
-/// validators' ration of long lists, so no payment may depend on it.
-const LIST_WAIT: Duration = Duration::from_secs(1);
 
 /// What a user asks of [`Wallet::thaw`], beyond what any payment does by itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,7 +42,7 @@ impl Signer {
     /// Signs `transfer`, and adds it to what is known. Says whether it could.
     pub fn sign(&self, books: &Transaction<'_>, transfer: Transfer) -> Result<bool, Error> {
         match &self.key {
-            Some(key) => books.learn(&key.to_store(&self.network, transfer))?,
+            Some(key) => books.learn(&key.decide(&self.network, transfer))?,
             None => self.has_missed_key.store(true, Relaxed),
         }
         Ok(self.key.is_some())
@@ -90,9 +82,11 @@ impl Wallet {
 
     /// Reads the account, and does what the rules say until they let it pay. Returns its highest row.
     pub(super) async fn clear_way(&self, wish: Wish) -> Result<Row, Error> {
+        self.drop_unsealed_upkeep().await?;
         let mut rows = self.survey().await?;
         if rows.top.undecided {
-            self.look_for_contest(&rows.top).await?;
+            self.learn(self.client.contest_of(self.address(), &rows.top).await)
+                .await?;
         }
 
         // However long the work that it holds up, this has one timeout.
@@ -275,6 +269,7 @@ impl Wallet {
         let Some(transfer) = self.unless_given_up(transfer).await? else {
             return Ok(false);
         };
+        self.seal_upkeep(transfer).await?;
         let signed = self.transact(move |books| Ok(books.signature_of(&transfer)?));
         let Some(signed) = signed.await? else {
             return Ok(true);
@@ -301,25 +296,6 @@ impl Wallet {
         let (shown, is_whole) = self.client.shown_by_all(self.address()).await;
         self.learn(shown).await?;
         is_whole
-    }
-
-    /// Learns whether it is this account's own contest that makes its reads undecided.
-    async fn look_for_contest(&self, top: &Row) -> Result<(), Error> {
-        let owner = self.address();
-        let next = owner.lane(0).slot(top.next);
-        let wait = LIST_WAIT.min(self.client.time_left() / 4);
-        let list = timeout(wait, self.client.undecided(owner, before(next))).await;
-        let list = list.ok().and_then(Result::ok);
-
-        let items = list.iter().flat_map(|list| &list.transfers);
-        let shown = items.flat_map(|it| [it.transfer, it.proof.first, it.proof.second]);
-        let mut shown: Vec<_> = shown.filter(|it| it.transfer.sender == owner).collect();
-        // No list names an opening, or what one blocks.
-        if list.is_none_or(|list| list.unlisted > 0) {
-            // The same ration covers these, so no payment may depend on them either.
-            shown.extend(self.client.shown_by_any(owner).await);
-        }
-        self.learn(shown).await
     }
 
     /// Stores transfers of the account, whose signatures have been checked.

@@ -93,7 +93,7 @@ impl Wallet {
     /// If it is a deposit link, [`Self::pay`] first pays one unit to the wallet itself, so that no other copy signs the same deposit.
     pub fn for_link(&self, link: &PaymentLink) -> Self {
         let mut wallet = self.clone();
-        wallet.is_deposit = link.reference.is_some() && link.amount.is_none();
+        wallet.is_deposit = link.is_deposit();
         if link.expires.is_some() || link.order_key().is_some() {
             wallet.till = Some(AtTill {
                 expires: link.expires,

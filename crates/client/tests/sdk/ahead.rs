@@ -203,9 +203,20 @@ async fn nor_does_a_row_that_is_signed_with_no_nonce() {
     assert_ne!(second, Some(*first.unwrap().transfer()));
 }
 
-/// Bug Z4621. The laptop leaves a lane that still holds money, and gives a true word that the rent was not paid.
+/// Bug Z4621.
 #[tokio::test]
 async fn after_a_false_glance_a_closed_lane_does_not_pay_an_id_again() {
+    closed_lane_does_not_pay_an_id_again(false).await;
+}
+
+/// Bug Z6009.
+#[tokio::test]
+async fn after_a_read_that_was_made_ahead_a_closed_lane_does_not_pay_an_id_again() {
+    closed_lane_does_not_pay_an_id_again(true).await;
+}
+
+/// The laptop leaves a lane that still holds money, and gives a true word that the rent was not paid.
+async fn closed_lane_does_not_pay_an_id_again(reads_ahead: bool) {
     let scene = Scene::new();
     let rival = scene.elsewhere(1, 30);
     let (fake, phone, laptop) = Device::pair_in(scene).await;
@@ -213,7 +224,10 @@ async fn after_a_false_glance_a_closed_lane_does_not_pay_an_id_again() {
         key: Some("rent".into()),
         ..plain(20)
     };
-    let rent = rent.stamped(fake.sender);
+    let (rent, phone) = (rent.stamped(fake.sender), phone.open().await);
+    if reads_ahead {
+        phone.prepare().await.unwrap();
+    }
     let wallet = laptop.open().await;
     wallet.sign(&[order(15)]).await.unwrap();
     {

@@ -239,3 +239,21 @@ async fn a_run_does_not_wait_for_receipts_that_only_an_absent_validator_may_keep
     );
     assert_eq!(fake.ledger().seen.len(), 4, "it was sent again");
 }
+
+/// Bug Z5616.
+#[tokio::test]
+async fn a_proxy_may_add_a_charset_to_a_binary_answer() {
+    let fake = Fake::new();
+    let transfer = signed(&fake, 0, 5).transfer;
+    let receipt = fake.bundle(transfer).receipts().next().unwrap();
+    let kind = [(
+        "content-type",
+        "Application/vnd.lantern.borsh; charset=utf-8",
+    )];
+    let router = axum::Router::new().fallback((kind, lantern_protocol::encode(&receipt)));
+    let client = lantern_client::Client::new(fake.network, &[crate::gaps::serve(router).await]);
+    assert_eq!(
+        *client.unwrap().receipt(transfer.slot()).await.unwrap(),
+        receipt
+    );
+}

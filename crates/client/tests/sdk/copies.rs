@@ -23,6 +23,12 @@ pub fn times_paid(scene: &Scene, amount: u64) -> usize {
     paid.filter(|paid| paid.amount == amount).count()
 }
 
+/// Pays in the very next slots, with no marker before them.
+pub async fn pay_unmarked(wallet: &Wallet, rows: &[Payment]) {
+    wallet.sign(rows).await.unwrap();
+    wallet.pay_all(rows, drop).await.unwrap();
+}
+
 /// Signs `coffees` small payments and then the rent. Another copy pays the rent at each point of their sending.
 async fn pause_pending_rows(coffees: usize, is_reopened: bool) {
     for waits in 0.. {
@@ -373,7 +379,7 @@ async fn the_word_for_one_held_row_releases_no_other() {
     let rows = [payment(1, "coffee"), payment(2, "tea"), order(), other];
     old.sign(&rows).await.unwrap();
     let (copy, _folder) = scene.restore().await;
-    copy.pay_all(&rows[2..], drop).await.unwrap();
+    pay_unmarked(&copy, &rows[2..]).await;
 
     let held = old.finish().await.unwrap_err().to_string();
     assert!(held.contains("sequence 2 is held back"), "{held}");
@@ -400,7 +406,7 @@ async fn a_row_that_may_be_a_repeat_waits_for_the_users_word() {
         };
         let old = scene.open(&[manner]).await;
         old.sign(&[payment(1, "coffee"), order()]).await.unwrap();
-        scene.restore().await.0.pay(order()).await.unwrap();
+        pay_unmarked(&scene.restore().await.0, &[order()]).await;
         scene.fake.ledger().pruned = is_pruned;
         _ = old.finish().await;
 
@@ -476,7 +482,7 @@ async fn a_payout_that_stops_midway_does_not_say_that_nothing_was_signed() {
     };
     scene.fake.ledger().settled.insert(gift.slot(), gift);
     let rows: Vec<_> = (0..=MAX_RUN)
-        .map(|row| payment(1, &row.to_string()))
+        .map(|row| payment(1, &row.to_string()).stamped(wallet.address()))
         .collect();
     let intruder = scene.elsewhere(MAX_RUN as u64, 1).transfer;
     let intrude = |_| {

@@ -409,6 +409,7 @@ fn router() -> Router<Fake> {
         .route("/v1/stream", get(stream))
         .route("/v1/receipts", post(deliver))
         .route("/v1/reads", post(read))
+        .route("/v1/reads/many", post(read_many))
         .route("/v1/reads/lane", post(lanes::read))
         .route(
             "/v1/reads/undecided",
@@ -572,6 +573,34 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
         witnesses: fake.signers().map(witness).collect(),
         committee: 0,
     })
+}
+
+async fn read_many(State(fake): State<Fake>, Json(query): Json<ManyQuery>) -> Json<ManyProof> {
+    fake.pass_read().await;
+    let counters = |&account: &Address| {
+        let Account { next, debited, .. } = fake.rows(account).pop().unwrap();
+        Counters {
+            next,
+            debited,
+            ..fake.counters(account)
+        }
+    };
+    let counters = Vec::from_iter(query.accounts.iter().map(counters));
+    let result = ReadResult {
+        leaves: counters.len() as u16,
+        root: Read::new(query.queries()).tree(&counters).root(),
+        committee: 0,
+    };
+    let witness = |signer| {
+        let signed = Signed::new(&fake.network, signer, &key(signer as u8), result);
+        (signer, counters.clone(), Vec::new(), signed.signature)
+    };
+    Json(ManyProof::new(
+        0,
+        0,
+        result.leaves,
+        fake.signers().map(witness),
+    ))
 }
 
 async fn account_info(State(fake): State<Fake>, Path(address): Path<Address>) -> Response {

@@ -40,7 +40,7 @@ async fn listen() -> (String, TcpListener) {
     (url, listener)
 }
 
-async fn serve(router: Router) -> String {
+pub async fn serve(router: Router) -> String {
     let (url, listener) = listen().await;
     tokio::spawn(axum::serve(listener, router).into_future());
     url

@@ -74,3 +74,14 @@ async fn a_move_that_is_beaten_is_signed_again_with_no_read() {
     fake.ledger().reads_left = None;
     assert_eq!(wallet.move_all(to).await.unwrap().amount(), 7);
 }
+
+/// Bug Z5214.
+#[tokio::test]
+async fn a_thief_who_pays_the_account_itself_makes_a_move_leave_nothing() {
+    let fake = Fake::new();
+    let ((wallet, _folder), to) = (wallet(&fake).await, key(9).address());
+    let round_trip = transfer(wallet.address(), 0, wallet.address(), 400);
+    fake.ledger().rivals.push(round_trip);
+    let moved = wallet.move_all(to).await.unwrap();
+    assert_eq!((moved.amount(), moved.left), (FUNDS - RESERVE, 0));
+}

@@ -120,3 +120,24 @@ async fn an_upgrade_does_not_take_a_late_cancel_for_a_link() {
     wallet.check_links(&[bill(20, None)]).await.unwrap();
     wallet.check_links(&[bill(10, None)]).await.unwrap_err();
 }
+
+/// Bug Z5212. This is the statement with which 0.2.0 stores a plain payment.
+#[tokio::test]
+async fn a_release_that_knows_no_nonce_cannot_repeat_a_pending_payment() {
+    let scene = crate::wallet::Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let plain = lantern_client::Payment {
+        key: None,
+        ..payment(100, "")
+    };
+    let mut repeat = wallet.sign(&[plain]).await.unwrap()[0].transfer;
+    (repeat.sequence, repeat.reference) = Default::default();
+
+    let outbox = format!("outbox-{}.sqlite", scene.fake.network.id());
+    let outbox = rusqlite::Connection::open(scene.folder.path().join(outbox)).unwrap();
+    let insert = "INSERT INTO sent (sequence, key, signed) VALUES (1, NULL, ?)";
+    let store = || outbox.execute(insert, [lantern_protocol::encode(&scene.sign(repeat))]);
+    assert!(store().unwrap_err().to_string().contains("still pending"));
+    wallet.finish().await.unwrap();
+    store().unwrap();
+}

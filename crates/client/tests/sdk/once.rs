@@ -227,9 +227,6 @@ async fn an_offline_folder_that_is_put_back_from_a_backup_signs_no_rival() {
                 std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
             }
         };
-        if !is_in_place {
-            open(folder);
-        }
         copy(folder, backup.path());
         let sender = lantern_client::KeyFile::load(folder).unwrap().address();
         let draft = async |amount| client.draft(sender, &bill(amount, None)).await.unwrap();
@@ -391,6 +388,7 @@ async fn a_reference_that_is_taken_for_one_id_may_still_have_paid_a_beaten_one()
     let (first, _folder) = scene.restore().await;
     let (beaten, again) = (bill(100, Some("bill")), [bill(100, Some("bill again"))]);
     scene.fake.ledger().rivals = vec![scene.elsewhere(0, 20).transfer];
+    first.sign(std::slice::from_ref(&beaten)).await.unwrap();
     assert_eq!(
         first.pay(beaten.clone()).await.unwrap_err().code(),
         "beaten"

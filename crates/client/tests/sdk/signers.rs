@@ -5,7 +5,7 @@ use crate::{
     wallet::{Scene, payment},
 };
 use lantern_client::{Cancellation, Error, KeyFile, OutsideSigner, SignerError, Thaw, Wallet};
-use lantern_protocol::{Address, SecretKey, Transfer, Verify as _, decode};
+use lantern_protocol::{Address, SecretKey, Transfer, Verify as _, decode, encode};
 use std::{
     sync::{Arc, Mutex, mpsc},
     time::Duration,
@@ -302,4 +302,40 @@ async fn a_row_with_no_seal_stops_new_payments_only_until_its_slot_is_decided() 
         let outcome = wallet.cancel(0).await.unwrap();
         assert_eq!(matches!(outcome, Cancellation::Paid(_)), is_paid);
     }
+}
+
+/// Bug Z5216. Two such rows for one slot would let a gateway split the votes, and so hold the larger.
+#[tokio::test]
+async fn a_signer_is_not_asked_for_a_planted_payment_to_itself() {
+    let plants = [
+        "INSERT INTO sent (sequence, signed) SELECT 0, ?2 WHERE ?1 NOTNULL",
+        "INSERT INTO known VALUES (?1, 0, ?2)",
+    ];
+    for plant in plants {
+        let (scene, asked) = (Scene::new(), Asked::default());
+        let wallet = open(&scene, &asked, None).await;
+        let mut row = scene.elsewhere(0, 900).transfer.unsigned();
+        row.transfer.recipient = row.transfer.sender;
+        let values = [encode(&row.transfer), encode(&row)];
+        outbox(&wallet).execute(plant, values).unwrap();
+        _ = wallet.finish().await;
+        assert_eq!(*asked.lock().unwrap(), []);
+    }
+}
+
+#[tokio::test]
+async fn an_opening_whose_signer_failed_is_finished_after_a_restart() {
+    let (scene, asked) = (Scene::new(), Asked::default());
+    let wish = Thaw {
+        after_lost_device: true,
+        again: false,
+    };
+    (open(&scene, &asked, Some(Fault::Fails))
+        .await
+        .thaw(wish)
+        .await)
+        .unwrap_err();
+    let wallet = open(&scene, &asked, None).await;
+    wallet.finish().await.unwrap();
+    assert_eq!(wallet.lane(), 1);
 }

@@ -136,7 +136,7 @@ async fn a_payout_that_meets_a_rival_midway_pays_each_other_row_once() {
     let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await.in_order();
     let rows: Vec<_> = (0..20)
-        .map(|row| payment(20 + row, &row.to_string()))
+        .map(|row| payment(20 + row, &row.to_string()).stamped(wallet.address()))
         .collect();
     wallet.sign(&rows).await.unwrap();
     scene.fake.ledger().locks = vec![scene.elsewhere(3, 11)];

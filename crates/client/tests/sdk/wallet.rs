@@ -59,7 +59,7 @@ impl Scene {
         transfer.sign(&self.fake.network, &self.phrase.key(0).unwrap())
     }
 
-    fn assert_never_signed_twice(&self) {
+    pub fn assert_never_signed_twice(&self) {
         let ledger = self.fake.ledger();
         let mut slots = BTreeMap::new();
         for transfer in ledger
@@ -760,7 +760,7 @@ async fn a_pending_row_with_a_reference_of_its_own_does_not_repeat_another_copys
         .unwrap();
 
     let (restored, _folder) = scene.restore().await;
-    restored.pay(order).await.unwrap();
+    crate::copies::pay_unmarked(&restored, &[order]).await;
 
     _ = scene.open(&[Honest]).await.finish().await;
     let paid = scene.fake.ledger().settled.len();

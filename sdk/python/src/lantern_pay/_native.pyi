@@ -135,7 +135,7 @@ class Wallet:
     def pending(self) -> list[Sent]:
         """The oldest 4,096 transfers that are signed and undecided."""
     def prepare(self) -> None:
-        """Makes the read that the next payment may need, while its payer looks at the price. It lasts a few seconds."""
+        """Connects, and catches up with other copies of the key, while the payer looks at the price."""
     def finish(self) -> int:
         """Sees every pending transfer decided, and returns how many there were."""
     def cancel(self, id: str) -> Cancellation:

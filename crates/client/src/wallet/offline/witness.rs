@@ -27,9 +27,7 @@ impl Witness {
         if !Path::new(MEMORY).is_dir() {
             return Ok(Self { names: Vec::new() });
         }
-        if !folder.join(ID).exists() {
-            create(&folder.join(ID), &entropy::fresh::<u128>().to_le_bytes())?;
-        }
+        name_folder(folder)?;
         let (id, path) = (fs::read(folder.join(ID))?, folder.canonicalize()?);
         let name = |of| Digest::of(&[&network.id().0, of]);
         let names = [&id, path.as_os_str().as_encoded_bytes()].map(name).into();
@@ -60,6 +58,14 @@ impl Witness {
     /// Gives `row` its slot, unless that is taken.
     pub fn note(&self, row: &SignedTransfer) -> io::Result<()> {
         (self.files(row.transfer.slot())).try_for_each(|file| create(&file, &encode(row)))
+    }
+}
+
+/// Gives `folder` its id, unless it has one. That is done when it is made, so that even its first backup has it.
+pub fn name_folder(folder: &Path) -> io::Result<()> {
+    match folder.join(ID).exists() {
+        true => Ok(()),
+        false => create(&folder.join(ID), &entropy::fresh::<u128>().to_le_bytes()),
     }
 }
 

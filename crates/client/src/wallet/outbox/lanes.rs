@@ -32,6 +32,18 @@ impl Transaction<'_> {
             .map(drop)
     }
 
+    pub fn unlearn(&self, transfer: &Transfer) -> Result<()> {
+        let delete = "DELETE FROM known WHERE transfer = ?";
+        self.0.execute(delete, [encode(transfer)]).map(drop)
+    }
+
+    /// What is known, and waits for an outside signer.
+    pub fn known_blanks(&self) -> Result<Vec<SignedTransfer>> {
+        let select = "SELECT signed FROM known WHERE substr(signed, -64) = zeroblob(64)";
+        let mut select = self.0.prepare_cached(select)?;
+        select.query_map([], |row| column(row, 0))?.collect()
+    }
+
     /// All that is known.
     pub fn all_known(&self) -> Result<Known> {
         let mut select = self.0.prepare_cached("SELECT transfer FROM known")?;

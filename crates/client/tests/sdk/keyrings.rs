@@ -1,0 +1,158 @@
+//! A keyring beside other copies of its key, and a writer who has no key.
+
+use crate::{
+    copies::times_paid,
+    fake::{Contests, Manner, Manner::*},
+    once::bill,
+    wallet::{Scene, payment},
+};
+use lantern_client::{Error, KeyFile, Keyring};
+use lantern_protocol::{Transfer, api::Code, encode};
+use lantern_wallet_rules::call_off_of;
+use std::path::Path;
+use tempfile::TempDir;
+
+pub async fn open(scene: &Scene, folder: &Path, manner: Manner) -> Keyring {
+    let client = scene.fake.client(&[manner]).await;
+    let keyring = Keyring::open(folder, client, None).unwrap();
+    keyring.open_accounts(2, drop).await.unwrap();
+    keyring
+}
+
+/// A new folder with the scene's phrase.
+pub fn folder(scene: &Scene) -> TempDir {
+    let phrase = KeyFile::load(scene.folder.path()).unwrap().phrase("");
+    let folder = tempfile::tempdir().unwrap();
+    KeyFile::create(folder.path(), &phrase.unwrap(), 0, None).unwrap();
+    folder
+}
+
+fn outbox(scene: &Scene) -> rusqlite::Connection {
+    let name = format!("keyring-{}-outbox.sqlite", scene.fake.network.id());
+    rusqlite::Connection::open(scene.folder.path().join(name)).unwrap()
+}
+
+/// Gives `payment` up once a gateway has been sent the transfer after its first `passed`, and has kept that.
+pub async fn interrupt<T>(scene: &Scene, passed: usize, payment: impl Future<Output = T>) {
+    scene.fake.ledger().allowance = Some(passed);
+    let withheld = async {
+        while scene.fake.ledger().withheld.is_empty() {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        _ = payment => {}
+        () = withheld => {}
+    }
+}
+
+pub fn end_outage(scene: &Scene) {
+    let mut ledger = scene.fake.ledger();
+    (ledger.allowance, ledger.withheld) = (None, Vec::new());
+}
+
+/// Bug Z5203.
+#[tokio::test]
+async fn two_keyrings_take_no_one_transfer_for_two_ids_and_pay_one_id_once() {
+    for (passed, second) in [0, 1].into_iter().flat_map(|it| [(it, "a"), (it, "b")]) {
+        let scene = Scene::new();
+        let standby = folder(&scene);
+        let one = open(&scene, scene.folder.path(), Honest).await;
+        interrupt(&scene, passed, one.pay(0, bill(100, Some("a")))).await;
+        one.close().await;
+        end_outage(&scene);
+
+        let other = open(&scene, standby.path(), Honest).await.not_paid_before();
+        let theirs = other.pay(0, bill(100, Some(second))).await.unwrap();
+        let one = open(&scene, scene.folder.path(), Honest).await;
+        match one.pay(0, bill(100, Some("a"))).await {
+            Ok(ours) => assert_eq!(ours == theirs, second == "a", "{passed} {second}"),
+            Err(error) => assert_eq!(error.code(), "unsure"),
+        }
+        assert!(second == "b" || times_paid(&scene, 100) == 1);
+    }
+}
+
+/// Bug Z5202.
+#[tokio::test]
+async fn it_thaws_before_it_signs_for_a_contested_slot() {
+    let scene = Scene::new();
+    let keyring = open(&scene, scene.folder.path(), Honest).await;
+    keyring.pay(0, payment(20, "first")).await.unwrap();
+    scene.fake.ledger().locks = vec![scene.elsewhere(1, 30), scene.elsewhere(1, 40)];
+    scene.fake.ledger().contests = Contests::Deadlock;
+
+    let paid = keyring.pay(0, payment(500, "large")).await.unwrap();
+    assert_eq!(paid.lane().number, 1);
+    assert_eq!(scene.fake.rows(paid.sender)[0].balance, 40 + 10);
+}
+
+/// Bug Z6008.
+#[tokio::test]
+async fn after_a_restore_it_finishes_a_lock_before_it_signs() {
+    for earlier in 0..2 {
+        let scene = Scene::new();
+        let paid = (0..earlier).map(|slot| scene.elsewhere(slot, 20).transfer);
+        (scene.fake.ledger().settled).extend(paid.map(|it| (it.slot(), it)));
+        scene.fake.ledger().locks = vec![scene.elsewhere(earlier, 30)];
+        scene.fake.ledger().contests = Contests::Deadlock;
+
+        let keyring = open(&scene, scene.folder.path(), Honest).await;
+        let paid = keyring.pay(0, payment(500, "large")).await.unwrap();
+        assert_eq!((paid.sequence, times_paid(&scene, 30)), (earlier + 1, 1));
+    }
+}
+
+/// Bug Z5219.
+#[tokio::test]
+async fn a_call_whose_transfer_is_called_off_does_not_pay_it_anew() {
+    let scene = Scene::new();
+    let keyring = open(&scene, scene.folder.path(), Honest).await;
+    let call_off = call_off_of(&scene.elsewhere(0, 100).transfer);
+    scene.fake.ledger().rivals.push(call_off);
+    let ended = keyring.pay(0, payment(100, "mistake")).await;
+    assert!(matches!(ended, Err(Error::Beaten(_))), "{ended:?}");
+    assert_eq!(times_paid(&scene, 100), 0);
+    keyring.pay(0, payment(100, "mistake")).await.unwrap();
+}
+
+/// Bug Z5201.
+#[tokio::test]
+async fn it_signs_no_row_that_it_finds_in_its_outbox() {
+    let scene = Scene::new();
+    open(&scene, scene.folder.path(), Honest)
+        .await
+        .close()
+        .await;
+    let loot = scene.elsewhere(0, 900).transfer;
+    let mut forged = scene.elsewhere(1, 1);
+    forged.transfer = Transfer {
+        sequence: 1,
+        ..loot
+    };
+    for row in [loot.unsigned(), forged] {
+        let plant = "INSERT INTO sent (account, sequence, signed) VALUES (0, ?, ?)";
+        (outbox(&scene).execute(plant, (row.transfer.sequence, encode(&row)))).unwrap();
+    }
+
+    let keyring = open(&scene, scene.folder.path(), Honest).await;
+    keyring.pay(0, payment(50, "tea")).await.unwrap();
+    assert!(scene.fake.ledger().seen.iter().all(|it| it.amount == 50));
+}
+
+/// Bug Z5211.
+#[tokio::test]
+async fn a_wallet_and_a_keyring_do_not_sign_from_one_folder() {
+    let scene = Scene::new();
+    let refusing = scene.open(&[Refuses(Code::Invalid)]).await;
+    refusing.pay(payment(20, "tea")).await.unwrap_err();
+    let opened = Keyring::open(scene.folder.path(), refusing.client().clone(), None);
+    assert_eq!(opened.err().unwrap().code(), "wallet");
+
+    let wallet = scene.open(&[Honest]).await;
+    wallet.finish().await.unwrap();
+    let keyring = open(&scene, scene.folder.path(), Honest).await;
+    let refused = wallet.pay(payment(30, "cake")).await.unwrap_err();
+    assert_eq!((refused.code(), times_paid(&scene, 30)), ("wallet", 0));
+    keyring.pay(0, payment(30, "cake")).await.unwrap();
+}

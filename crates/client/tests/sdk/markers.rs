@@ -1,0 +1,97 @@
+//! Two copies of a key that are asked for payments with one recipient, amount and reference.
+
+use crate::{
+    copies::{times_paid, with_indexer},
+    fake::Manner::Honest,
+    keyrings::{end_outage, interrupt},
+    once::bill,
+    wallet::{Scene, payment},
+};
+use lantern_client::{Fate, Payment, Wallet};
+use lantern_protocol::Transfer;
+
+type Row = fn(u64, &str) -> Payment;
+
+/// Pays `rows`, which are a list if there are several. Returns the transfers that it calls paid.
+async fn pay(wallet: &Wallet, rows: &[Payment]) -> Vec<Transfer> {
+    if let [only] = rows {
+        return Vec::from_iter(wallet.pay(only.clone()).await.map(|it| *it.transfer()));
+    }
+    let sent = wallet
+        .in_order()
+        .pay_all(rows, drop)
+        .await
+        .unwrap_or_default();
+    let paid = sent.into_iter().filter(|it| it.fate == Fate::Confirmed);
+    paid.map(|it| it.signed.transfer).collect()
+}
+
+fn rows(month: &str, amounts: &[u64], row: Row) -> Vec<Payment> {
+    let row = |(number, &amount)| row(amount, &format!("{month}/{number}"));
+    amounts.iter().enumerate().map(row).collect()
+}
+
+fn billed(amount: u64, key: &str) -> Payment {
+    bill(amount, Some(key))
+}
+
+/// January stops after so many transfers have `passed`. Another copy pays February, and then January is repeated.
+async fn check_none_shared(passed: usize, january: &[Payment], february: &[Payment]) {
+    let scene = Scene::new();
+    let (laptop, (phone, _folder)) = (scene.open(&[Honest]).await, scene.restore().await);
+    interrupt(&scene, passed, pay(&laptop, january)).await;
+    end_outage(&scene);
+    let theirs = pay(&phone.not_paid_before(), february).await;
+    assert_eq!(theirs.len(), february.len());
+    let ours = pay(&scene.open(&[Honest]).await, january).await;
+    assert!(
+        ours.iter().all(|it| !theirs.contains(it)),
+        "one transfer is called two payments, after {passed} passed"
+    );
+}
+
+/// Bug Z5203.
+#[tokio::test]
+async fn two_ids_are_never_called_paid_for_one_transfer() {
+    let cases: [(&[u64], Row); 4] = [
+        (&[100], billed),
+        (&[100, 101, 102], billed),
+        (&[100, 100, 100], billed),
+        (&[100, 101], payment),
+    ];
+    for (amounts, row) in cases {
+        for passed in 0..=amounts.len() {
+            let [january, february] = ["january", "february"].map(|it| rows(it, amounts, row));
+            check_none_shared(passed, &january, &february).await;
+        }
+    }
+}
+
+/// Bug Z7140. The rows of a run are signed together, and February's marker takes the slot of only one.
+#[tokio::test]
+#[should_panic(expected = "one transfer is called two payments")]
+async fn nor_are_the_rows_of_two_lists_that_meet_in_one_slot() {
+    let january = rows("january", &[100, 101, 102], billed);
+    check_none_shared(2, &january, &rows("february", &[102], billed)).await;
+}
+
+#[tokio::test]
+async fn copies_that_are_asked_for_one_id_sign_the_same_bytes() {
+    for passed in 0..2 {
+        let scene = Scene::new();
+        let (laptop, (phone, _folder)) = (scene.open(&[Honest]).await, scene.restore().await);
+        interrupt(&scene, passed, laptop.pay(billed(100, "rent"))).await;
+        end_outage(&scene);
+        for wallet in [
+            with_indexer(&scene, &phone).await,
+            scene.open(&[Honest]).await,
+        ] {
+            match wallet.pay(billed(100, "rent")).await {
+                Ok(receipt) => assert_eq!(receipt.transfer().sequence, 1),
+                Err(error) => assert_eq!((error.code(), passed), ("unsure", 0)),
+            }
+        }
+        scene.assert_never_signed_twice();
+        assert_eq!(times_paid(&scene, 100), 1);
+    }
+}
