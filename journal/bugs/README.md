@@ -1085,3 +1085,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5211](Z5211-a-wallet-in-a-keyrings-folder.md) | 3 | The command signs a rival in a keyring's own folder | Fixed |
 | [Z5209](Z5209-a-first-backup-signs-a-rival.md) | 3 | An offline backup signs a rival under another name | Fixed |
 | [Z5616](Z5616-a-charset-makes-reads-malformed.md) | 3 | A charset in `Content-Type` makes every read malformed | Fixed in Rust and Python |
+| [KN3](KN3-an-id-is-paid-from-another-account.md) | 1 | An old keyring folder pays an id again from another account | Partly fixed |
+| [Z5200](Z5200-an-indexers-404-hides-deposits.md) | 1 | An indexer's 404 hides a keyring's deposit | Fixed |
+| [Z5207](Z5207-a-witness-gap-is-dropped.md) | 1 | A subscription misses a payment with no gap, beside an honest gateway | Fixed in Rust and Python |
+| [KN5](KN5-an-indexer-denies-what-is-new.md) | 1 | An indexer denies a transfer that has just settled | Fixed |
+| [KN15](KN15-a-busy-account-hides-a-deposit.md) | 3 | A lying indexer hides a keyring's deposit while that account is busy | Fixed |
+| [Z5606](Z5606-a-slow-hook-starves-a-keyring.md) | 2 | A slow hook starves a keyring for ever | Fixed |

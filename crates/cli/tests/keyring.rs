@@ -2,12 +2,21 @@
 
 mod harness;
 
+use axum::{Router, extract::Request, http::StatusCode};
 use harness::{Net, PATIENCE, Server::*, votes::votes_for};
 use lantern_client::{
     Client, Deposit, Deposits, Error, Fate, KeyFile, Keyring, Payment, Phrase, Screened, Wallet,
 };
 use lantern_protocol::{Address, Reference, Verify as _};
-use std::{collections::BTreeSet, process::Command, time::Duration};
+use std::{
+    collections::BTreeSet,
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 use tokio::time::timeout;
 
 const OPTIONS: &str = "--reserve 0.10 --indexer";
@@ -50,6 +59,40 @@ impl Exchange {
             ..Payment::default()
         }));
         alice.unwrap().pay_all(&payments, |_| ()).await.unwrap();
+    }
+
+    /// The URL of an indexer that follows the network, and says "not found" of every account.
+    async fn denying_indexer(&self) -> String {
+        let real = self.net.folder.peers.indexers[0].clone();
+        let answer = async move |request: Request| {
+            let uri = request.uri().to_string();
+            let path = if uri.contains("account") {
+                "/v1/nothing"
+            } else {
+                &uri
+            };
+            let http = reqwest::Client::builder().no_proxy().build().unwrap();
+            match http.get(format!("{real}{path}")).send().await {
+                Ok(answer) => (answer.status(), answer.bytes().await.unwrap_or_default()),
+                Err(_) => (StatusCode::BAD_GATEWAY, Default::default()),
+            }
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+        url
+    }
+
+    /// A stream from `indexers`, which it has read past a deposit to account 1, which was not yet open.
+    async fn opened_late(&self, folder: &str, indexers: &[String]) -> (Keyring, Deposits) {
+        let client = self.net.client().with_indexers(indexers).unwrap();
+        let keyring = self.open_with(folder, client, 1).await;
+        let mut deposits = keyring.deposits(None).await.unwrap();
+        self.fund(1..2).await;
+        self.fund(0..1).await;
+        take(&mut deposits, 1).await;
+        keyring.open_accounts(2, |_| ()).await.unwrap();
+        (keyring, deposits)
     }
 
     fn to_bob(&self, id: impl ToString, amount: u64) -> Payment {
@@ -420,4 +463,97 @@ async fn a_restored_keyring_fetches_what_all_its_accounts_sent_together() {
     };
     timeout(PATIENCE, has_fetched_it).await.unwrap();
     assert_eq!(it.bob_got(), 10 * u64::from(count));
+}
+
+/// Bug Z5200.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_indexer_that_denies_an_account_hides_no_deposit() {
+    let it = Exchange::start();
+    let indexers = [
+        it.denying_indexer().await,
+        it.net.folder.peers.indexers[0].clone(),
+    ];
+    let (_keyring, mut deposits) = it.opened_late("keyring", &indexers).await;
+    assert_eq!(take(&mut deposits, 1).await.0[0].account, 1);
+}
+
+/// Bug KN15. Each later deposit is larger than the one that is hidden.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_that_is_hidden_from_a_busy_account_is_reported() {
+    let it = Exchange::start();
+    let (keyring, mut deposits) = it
+        .opened_late("keyring", &[it.denying_indexer().await])
+        .await;
+    let faucet = Wallet::open(&it.net.path("localnet/wallets/faucet"), it.client()).unwrap();
+    let larger = Payment {
+        recipient: keyring.address(1).unwrap(),
+        amount: FUNDS + 1,
+        ..Payment::default()
+    };
+    let busy = async {
+        loop {
+            _ = faucet.pay(larger.clone()).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    // Once it is reported, it must stay so while later deposits come.
+    let reported = async {
+        let mut pages = 0;
+        while pages < 20 {
+            if let Ok(page) = deposits.next().await {
+                pages = (pages + 1) * usize::from(page.missing == [(1, FUNDS.into())].into());
+            }
+        }
+    };
+    tokio::select! {
+        () = busy => {}
+        reported = timeout(PATIENCE, reported) => reported.expect("it stays hidden"),
+    }
+}
+
+/// Bug Z5606.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_hook_is_asked_once_and_one_deposit_that_it_fails_on_stops_no_other() {
+    let it = Exchange::start();
+    let keyring = it.open("keyring", 20).await;
+    it.fund(0..20).await;
+    let (calls, is_mended) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+    let (counted, mended) = (calls.clone(), is_mended.clone());
+    let keyring = keyring.with_screen(move |asked| match asked {
+        Screened::Deposit(deposit) if deposit.account == 0 && mended.load(SeqCst) == 0 => {
+            Err("it cannot say".into())
+        }
+        Screened::Deposit(_) => {
+            counted.fetch_add(1, SeqCst);
+            std::thread::sleep(Duration::from_millis(200));
+            Ok(true)
+        }
+        Screened::Payout { .. } => Ok(true),
+    });
+
+    let (mut deposits, mut count) = (keyring.deposits(None).await.unwrap(), 0);
+    let polling = async {
+        let mut wait = Duration::from_millis(50);
+        while count < 19 {
+            let page = timeout(wait, deposits.next()).await;
+            count += page
+                .ok()
+                .and_then(Result::ok)
+                .map_or(0, |it| it.deposits.len());
+            wait += Duration::from_micros(100);
+        }
+    };
+    timeout(PATIENCE, polling).await.unwrap();
+    assert_eq!(calls.load(SeqCst), 19);
+    keyring.pay(19, it.to_bob("a", 10)).await.unwrap();
+    let unscreened = keyring.pay(0, it.to_bob("b", 10)).await;
+    assert!(
+        matches!(unscreened, Err(Error::Screen(_))),
+        "{unscreened:?}"
+    );
+    assert_eq!(keyring.held().await.unwrap(), []);
+
+    is_mended.store(1, SeqCst);
+    assert_eq!(take(&mut deposits, 1).await.0[0].account, 0);
+    keyring.pay(0, it.to_bob("b", 10)).await.unwrap();
 }

@@ -10,12 +10,14 @@ mod batches;
 mod carried;
 mod deposits;
 mod follow;
+mod hidden;
 mod inbox;
 mod outbox;
 mod pay;
 mod recall;
 mod screening;
 mod store;
+mod survey;
 mod turns;
 
 pub use deposits::{Deposit, Deposited, Deposits};
@@ -34,6 +36,7 @@ use std::{
     time::Duration,
 };
 use store::Store;
+use survey::Survey;
 use tokio::sync::Semaphore;
 use turns::Turns;
 
@@ -83,9 +86,10 @@ struct Shared {
     /// The sum of each account's held deposits, which it may not spend.
     held: Mutex<HashMap<u32, u128>>,
     /// Held while deposits are screened.
-    screening: tokio::sync::Mutex<()>,
+    screening: Arc<tokio::sync::Mutex<()>>,
     /// Which indexer is being read for what all the accounts sent. It is held for a page.
     sifting: tokio::sync::Mutex<usize>,
+    survey: Survey,
     turns: Turns,
     batches: Batches,
     alone: Semaphore,
@@ -106,7 +110,8 @@ impl Keyring {
             return Err(Error::WalletsFolder(folder));
         }
         let (path, owner) = (|name| path(&folder, network, name), branch.key(0).address());
-        let (outbox, ()) = Store::open(&path(OUTBOX), owner, outbox::SCHEMA, outbox::upgrade)?;
+        let (outbox, level_at) =
+            Store::open(&path(OUTBOX), owner, outbox::SCHEMA, outbox::upgrade)?;
         let carried = carried::find(&folder, network)?;
         let load = |db: &_| {
             inbox::upgrade(db)?;
@@ -116,6 +121,7 @@ impl Keyring {
         let (inbox, (opened, held)) =
             Store::open(&path("inbox.sqlite"), owner, inbox::SCHEMA, load)?;
         let shared = Shared {
+            survey: Survey::new(outbox.path(), level_at, opened)?,
             branch,
             outbox,
             inbox,

@@ -23,6 +23,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::{sync::watch, time::sleep};
 
 /// A validator that has not answered for this long no longer counts as followed.
 const HEARD_WITHIN: Duration = Duration::from_secs(5);
@@ -30,6 +31,11 @@ const HEARD_WITHIN: Duration = Duration::from_secs(5);
 /// An indexer that is further behind the validators than this says so. A payment is usually found within 3 s, and
 /// Byzantine validators can add about as much.
 const CURRENT_WITHIN: Duration = Duration::from_secs(15);
+
+const BEHIND: &str = "it is catching up, or reaches too few validators";
+
+/// How often an answer that waits for a fresh view looks for one, and so how often validators may be asked.
+pub const HURRY_EVERY: Duration = Duration::from_millis(20);
 
 /// How many pieces of a scan the database works on at once.
 const PIECES_AT_ONCE: usize = 3;
@@ -57,6 +63,10 @@ pub struct Reach {
 }
 
 impl Reach {
+    fn covers(self, moment: Instant) -> bool {
+        self.as_of >= Some(moment)
+    }
+
     pub fn is_current(self) -> bool {
         self.as_of
             .is_some_and(|moment| moment.elapsed() < CURRENT_WITHIN)
@@ -91,6 +101,8 @@ pub struct Shared {
     pub status: Mutex<IndexerStatus>,
     /// When each validator last answered, and how many transfers it had settled.
     pub heard: Mutex<Vec<Option<(Instant, u64)>>>,
+    /// Changes whenever an answer waits for a [fresh view](Self::fresh_view).
+    pub hurry: watch::Sender<()>,
 }
 
 impl Shared {
@@ -105,6 +117,7 @@ impl Shared {
             intake: Mutex::default(),
             status: Mutex::default(),
             heard: Mutex::new(vec![None; folder.network.size()]),
+            hurry: watch::Sender::default(),
             config,
             endpoints: Mutex::new(folder.peers.validators.clone()),
             folder,
@@ -128,11 +141,28 @@ impl Shared {
         } else if view.reach.has_holes || self.missing() > 0 {
             Some("it lacks transfers of a checkpoint, and /v1/holes names them".into())
         } else if !view.reach.is_current() {
-            Some("it is catching up, or reaches too few validators".into())
+            Some(BEHIND.into())
         } else {
             None
         };
         Some(view)
+    }
+
+    /// A view that holds all that a quorum has settled by now, or else says that it may not. It waits for `patience`
+    /// at most. Only such a view shows that a transfer does not exist, or that a list is whole.
+    pub async fn fresh_view(&self, patience: Duration) -> Option<View> {
+        let asked = Instant::now();
+        loop {
+            let mut view = self.view()?;
+            if !view.reach.covers(asked) && asked.elapsed() >= patience {
+                view.doubt.get_or_insert_with(|| BEHIND.into());
+            }
+            if view.doubt.is_some() || view.reach.covers(asked) {
+                return Some(view);
+            }
+            self.hurry.send_replace(());
+            sleep(HURRY_EVERY).await;
+        }
     }
 
     fn missing(&self) -> u64 {
@@ -226,7 +256,7 @@ impl Shared {
                 Err(StoreError::Unavailable(reason)) => {
                     wait.get_or_insert_with(|| Wait(self));
                     self.set_waiting(Some(reason));
-                    tokio::time::sleep(RETRY_AFTER).await;
+                    sleep(RETRY_AFTER).await;
                 }
                 ended => return ended,
             }

@@ -129,7 +129,7 @@ impl History {
 
     /// The receipt for `slot`. That none is found does not prove that none exists.
     pub async fn receipt(&self, slot: Slot) -> Result<Verified<Receipt>, Error> {
-        self.ask(|indexer| async move { self.0.receipt_at(&indexer, slot).await })
+        self.find(|indexer| async move { self.0.receipt_at(&indexer, slot).await })
             .await
     }
 
@@ -146,7 +146,7 @@ impl History {
             let verified = receipt.verified(&self.0.network);
             verified.map_err(|invalid| indexer.lied(invalid))
         };
-        self.ask(attempt).await
+        self.find(attempt).await
     }
 
     /// What the genesis gave `account`. It is proved to be at least this.
@@ -230,6 +230,14 @@ impl History {
         &self,
         attempt: impl Fn(Gateway) -> F,
     ) -> Result<T, Error> {
+        self.0.race(HEDGE, attempt).await.map_err(Error::NoHistory)
+    }
+
+    /// The same, for a receipt. To any other question, "not found" is no answer.
+    async fn find<F: Future<Output = Result<Verified<Receipt>, Miss>>>(
+        &self,
+        attempt: impl Fn(Gateway) -> F,
+    ) -> Result<Verified<Receipt>, Error> {
         let answer = self.0.race(HEDGE, attempt).await;
         answer.map_err(|hint| match hint.code {
             Some(Code::NotFound) => Error::NoReceipt(hint),

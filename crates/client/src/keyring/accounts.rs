@@ -123,6 +123,7 @@ impl Keyring {
             table.extend(first, &addresses);
             let balances = self.client.read_many(&addresses).await?;
 
+            self.note_behind(first, &balances).await?;
             let funded = (first..)
                 .zip(&balances)
                 .filter(|it| it.1.counters.credited > 0);

@@ -5,6 +5,7 @@ use super::{
     accounts::Listed,
     follow::News,
     inbox::{self, Mark, Stored},
+    screening::Pass,
 };
 use crate::Error;
 use lantern_protocol::{MAX_BATCH, Transfer};
@@ -71,7 +72,8 @@ impl Keyring {
             sender.send_modify(|news| news.indexers.extend([state]));
             tasks.spawn(self.clone().follow(indexer, sender.clone()));
         }
-        tasks.spawn(self.clone().audit());
+        tasks.spawn(self.clone().audit(sender.clone()));
+        tasks.spawn(self.clone().reckon_busy(sender.clone()));
         tasks.spawn(self.clone().mend(sender));
         Ok(Deposits {
             keyring: self.clone(),
@@ -92,7 +94,7 @@ impl Deposits {
         loop {
             let (is_at_end, missing) = {
                 let news = self.news.borrow_and_update();
-                (news.is_at_end(), news.missing.clone())
+                (news.is_at_end(), news.missing())
             };
             let read = move |db: &_| {
                 Ok((
@@ -104,8 +106,21 @@ impl Deposits {
             if found.is_some_and(|found| found != hash) {
                 return Err(Error::ForeignCursor);
             }
-            if page.is_empty() && self.keyring.screen_deposits(u64::MAX).await? {
-                continue;
+            if page.is_empty() {
+                match self.keyring.screen_deposits(u64::MAX).await? {
+                    Pass {
+                        has_verdict: true, ..
+                    }
+                    | Pass {
+                        has_new: true,
+                        failure: None,
+                        ..
+                    } => continue,
+                    Pass {
+                        failure: Some(why), ..
+                    } if missing == self.missing => return Err(Error::Screen(why)),
+                    _ => {}
+                }
             }
             // A folder that was restored may come to the same stream again, but has had its chance.
             if found.is_none() && is_at_end {

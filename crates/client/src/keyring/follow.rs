@@ -6,7 +6,7 @@
 
 use super::{ALONE_AT_ONCE, Keyring, inbox};
 use crate::{Error, Hint, History};
-use futures_util::{StreamExt as _, TryStreamExt as _, stream};
+use futures_util::{StreamExt as _, TryStreamExt as _, future::try_join_all, stream};
 use lantern_protocol::{
     Bundle, MAX_BATCH, MAX_QUERIES, Transfer, Verified,
     history::{Direction, MAX_LIMIT, Order, Search},
@@ -34,10 +34,19 @@ pub struct News {
     /// For each indexer that has been asked: whether its last page was empty, or why it gave none.
     pub indexers: BTreeMap<String, Result<bool, Hint>>,
     /// The accounts that lack deposits which no indexer has shown, and by how much.
-    pub missing: BTreeMap<u32, u128>,
+    lacking: BTreeMap<u32, u128>,
+    /// The accounts whose last read was ahead of the inbox, and how much of that is proved to be [hidden](super::hidden).
+    pub busy: BTreeMap<u32, u128>,
 }
 
 impl News {
+    /// All that is proved to be lacking.
+    pub fn missing(&self) -> BTreeMap<u32, u128> {
+        let mut missing = self.lacking.clone();
+        missing.extend(self.busy.iter().filter(|it| *it.1 > 0));
+        missing
+    }
+
     /// Whether some indexer has nothing more just now.
     pub fn is_at_end(&self) -> bool {
         self.indexers.values().any(|it| *it == Ok(true))
@@ -110,11 +119,23 @@ impl Keyring {
     }
 
     /// Reads a list of accounts in each turn, round and round.
-    pub(super) async fn audit(self) -> Infallible {
+    pub(super) async fn audit(self, news: watch::Sender<News>) -> Infallible {
         let read = async || {
             let first = self.shared.inbox.run(inbox::audited).await?;
             let (opened, end) = (self.opened(), first + MAX_QUERIES as u32);
-            let reads = self.balances(first..end.min(opened), |_| ()).await?;
+            let accounts = first..end.min(opened);
+            let asked = accounts.clone();
+            let (known, _) = (self.shared.inbox.run(move |db| inbox::known_of(db, asked))).await?;
+            let reads = self.balances(accounts.clone(), |_| ()).await?;
+            news.send_modify(|news| {
+                for ((account, known), read) in accounts.zip(known).zip(&reads) {
+                    if read.counters.credited > known {
+                        news.busy.entry(account).or_default();
+                    } else if !read.counters.undecided {
+                        news.busy.remove(&account);
+                    }
+                }
+            });
             let note = move |db: &_| {
                 inbox::note_reads(db, first, &reads, false)?;
                 inbox::set_audited(db, if end < opened { end } else { 0 })
@@ -168,29 +189,62 @@ impl Keyring {
             let mut watching = news.subscribe();
             _ = timeout(self.client.timeout(), watching.wait_for(News::is_at_end)).await;
         }
-        for indexer in Vec::from_iter(self.client.history().into_iter().flat_map(History::each)) {
-            let fetch = |(account, _)| self.copy_received(&indexer, account);
-            let fetched = stream::iter(still().await?).map(fetch);
+        let left = Vec::from_iter(still().await?.into_iter().map(|it| it.0));
+        let is_mended = async {
+            while !still().await?.is_empty() {
+                sleep(PATIENCE / 2).await;
+            }
+            Ok::<_, Error>(())
+        };
+        // An indexer that is dead holds up nothing that another has shown.
+        tokio::select! {
+            copied = self.copy_from_all(&left, false) => copied?,
+            mended = is_mended => mended?,
+        }
+
+        let (missing, seen) = (still().await?, first..=last.unwrap_or(u32::MAX));
+        news.send_modify(|news| {
+            news.lacking.retain(|account, _| !seen.contains(account));
+            (news.lacking).extend(missing.into_iter().filter(|it| it.1 > 0));
+        });
+        Ok(last.map_or(0, |last| last + 1))
+    }
+
+    /// Copies the deposits of `accounts` from all indexers side by side. One that fails is asked no more.
+    pub(super) async fn copy_from_all(
+        &self,
+        accounts: &[u32],
+        is_whole: bool,
+    ) -> Result<(), Error> {
+        let copy = async |indexer: History| {
+            let fetch = |account| self.copy_received(&indexer, account, is_whole);
+            let fetched = stream::iter(accounts.to_vec()).map(fetch);
             match fetched
                 .buffer_unordered(ALONE_AT_ONCE / 2)
                 .try_collect()
                 .await
             {
-                Ok(()) | Err(Error::NoHistory(_)) => {}
-                Err(error) => return Err(error),
+                Ok(()) | Err(Error::NoHistory(_)) => Ok(()),
+                failed => failed,
             }
-        }
-
-        let (missing, seen) = (still().await?, first..=last.unwrap_or(u32::MAX));
-        news.send_modify(|news| {
-            news.missing.retain(|account, _| !seen.contains(account));
-            (news.missing).extend(missing.into_iter().filter(|it| it.1 > 0));
-        });
-        Ok(last.map_or(0, |last| last + 1))
+        };
+        let indexers = Vec::from_iter(
+            self.client
+                .history()
+                .into_iter()
+                .flat_map(History::distinct),
+        );
+        try_join_all(indexers.into_iter().map(copy)).await.map(drop)
     }
 
-    /// Copies an account's deposits from an indexer, newest first, until it lacks none. Then it asks for its opening balance.
-    pub(super) async fn copy_received(&self, indexer: &History, account: u32) -> Result<(), Error> {
+    /// Copies an account's deposits from an indexer, newest first: the whole list, or until the sums show none lacking. Then it
+    /// asks for its opening balance.
+    pub(super) async fn copy_received(
+        &self,
+        indexer: &History,
+        account: u32,
+        is_whole: bool,
+    ) -> Result<(), Error> {
         let (store, address) = (&self.shared.inbox, self.address(account)?);
         let mut search = Search {
             direction: Some(Direction::In),
@@ -218,7 +272,7 @@ impl Keyring {
                 }
                 inbox::lacking(db, account, 1)
             });
-            if lacking.await?.iter().all(|it| it.0 != account) {
+            if lacking.await?.iter().all(|it| it.0 != account) && !is_whole {
                 return Ok(());
             }
             if !page.more {

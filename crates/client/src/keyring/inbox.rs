@@ -38,8 +38,14 @@ pub const SCHEMA: &str = "
     CREATE INDEX lacking ON credits (account) WHERE proved > known OR has_past;
     CREATE TABLE places (indexer TEXT PRIMARY KEY, after BLOB NOT NULL);";
 
-/// Adds `latest` to `credits`: no deposit to that account has a higher id.
+/// Adds `latest` to `credits`: no deposit to that account has a higher id. Also adds `unanswered`: the deposits that are held
+/// only because the hook has failed on them, so many times.
 pub fn upgrade(db: &Connection) -> Result<()> {
+    db.execute_batch(
+        "CREATE TABLE IF NOT EXISTS unanswered (deposit INTEGER PRIMARY KEY, account INTEGER NOT NULL, tries INTEGER NOT NULL);
+         CREATE INDEX IF NOT EXISTS least_tried ON unanswered (tries);
+         CREATE INDEX IF NOT EXISTS unanswered_of ON unanswered (account);",
+    )?;
     if db.column_exists(None, "credits", "latest")? {
         return Ok(());
     }
@@ -140,6 +146,28 @@ pub fn known(db: &Connection, account: u32) -> Result<(u128, Option<u64>)> {
     Ok(known.optional()?.unwrap_or_default())
 }
 
+/// How much is known of each of `accounts`, and the id of the last deposit.
+pub fn known_of(
+    db: &Connection,
+    accounts: impl IntoIterator<Item = u32>,
+) -> Result<(Vec<u128>, u64)> {
+    let sums = accounts
+        .into_iter()
+        .map(|account| Ok(known(db, account)?.0));
+    let last = db.query_row("SELECT ifnull(max(id), 0) FROM deposits", [], |row| {
+        row.get(0)
+    })?;
+    Ok((sums.collect::<Result<_>>()?, last))
+}
+
+/// The deposits to `accounts` that came after the id `last`.
+pub fn since(db: &Connection, last: u64, accounts: &[u32]) -> Result<Vec<Stored>> {
+    let mut select = db.prepare_cached(
+        "SELECT id, account, transfer FROM deposits WHERE id > ? AND account IN (SELECT value FROM json_each(?))",
+    )?;
+    (select.query_map(params![last, format!("{accounts:?}")], stored)?).collect()
+}
+
 /// Counts what the genesis gave `account`, once.
 pub fn note_opening(db: &Connection, account: u32, opening: u64) -> Result<()> {
     let update = "UPDATE credits SET opening = ? WHERE account = ? AND opening ISNULL";
@@ -222,21 +250,55 @@ pub fn unscreened(db: &Connection, last: u64, limit: usize) -> Result<Vec<Stored
     select.query_map(values, stored)?.collect()
 }
 
-/// Ends the screening of the deposits up to the id `last`. Those with no verdict pay their own senders, and go nowhere.
-/// Says whether it has held any.
-pub fn screen(db: &Connection, last: u64, verdicts: &[(Stored, bool)]) -> Result<bool> {
+/// Up to `limit` deposits on which the hook has failed, those that were least tried first.
+pub fn unanswered(db: &Connection, limit: usize) -> Result<Vec<Stored>> {
+    let mut select = db.prepare_cached(
+        "SELECT id, deposits.account, transfer FROM unanswered JOIN held USING (deposit) JOIN deposits ON id = deposit
+         ORDER BY tries, deposit LIMIT ?",
+    )?;
+    select.query_map([limit], stored)?.collect()
+}
+
+pub fn has_unanswered(db: &Connection, account: u32) -> Result<bool> {
+    let select = "SELECT 1 FROM unanswered JOIN held USING (deposit) WHERE account = ?";
+    db.prepare_cached(select)?.exists([account])
+}
+
+/// Ends the first screening of the deposits up to the id `last`. Those that are not listed pay their own senders, and go
+/// nowhere. One with no verdict is held until it gets one. Returns by how much each account's held sum changes.
+pub fn screen(
+    db: &Connection,
+    last: u64,
+    verdicts: &[(Stored, Option<bool>)],
+) -> Result<Vec<(u32, i128)>> {
     let screened: u64 = db.query_row("SELECT screened FROM progress", [], |row| row.get(0))?;
     db.execute("UPDATE progress SET screened = ?", [last.max(screened)])?;
-    let (mut end, mut held) = (end(db)?, false);
-    for &(deposit, is_allowed) in verdicts.iter().filter(|it| it.0.0 > screened) {
-        if is_allowed {
-            end = append(db, end, &deposit)?;
-        } else {
-            db.execute("INSERT INTO held VALUES (?)", [deposit.0])?;
-            held = true;
+    let (mut end, mut changes) = (end(db)?, Vec::new());
+    for &(deposit @ (id, account, transfer), verdict) in verdicts {
+        let was_held = id <= screened;
+        // It may have been released meanwhile.
+        if was_held && db.execute("DELETE FROM held WHERE deposit = ?", [id])? == 0 {
+            continue;
+        }
+        if verdict.is_none() {
+            let upsert = "INSERT INTO unanswered VALUES (?, ?, 1) ON CONFLICT DO UPDATE SET tries = tries + 1";
+            db.execute(upsert, params![id, account])?;
+        } else if was_held {
+            db.execute("DELETE FROM unanswered WHERE deposit = ?", [id])?;
+        }
+        let is_held = verdict != Some(true);
+        match is_held {
+            true => _ = db.execute("INSERT INTO held VALUES (?)", [id])?,
+            false => end = append(db, end, &deposit)?,
+        }
+        if is_held != was_held {
+            changes.push((
+                account,
+                i128::from(transfer.amount) * if is_held { 1 } else { -1 },
+            ));
         }
     }
-    Ok(held)
+    Ok(changes)
 }
 
 /// Moves a held deposit to the end of the stream, and returns it.
@@ -244,21 +306,24 @@ pub fn release(db: &Connection, slot: Slot) -> Result<Option<Stored>> {
     let select =
         "SELECT id, account, transfer FROM deposits JOIN held ON id = deposit WHERE slot = ?";
     let held = db.query_row(select, [key(slot)], stored).optional()?;
-    if let Some(deposit) = &held {
-        db.execute("DELETE FROM held WHERE deposit = ?", [deposit.0])?;
-        append(db, end(db)?, deposit)?;
+    if let Some(deposit) = held {
+        screen(db, 0, &[(deposit, Some(true))])?;
     }
     Ok(held)
 }
 
+/// The deposits that the hook has refused.
 pub fn held(db: &Connection) -> Result<Vec<Stored>> {
-    let select = "SELECT id, account, transfer FROM held CROSS JOIN deposits ON id = deposit";
+    let select = "SELECT id, account, transfer FROM held CROSS JOIN deposits ON id = deposit
+                  WHERE deposit NOT IN (SELECT deposit FROM unanswered)";
     db.prepare(select)?.query_map([], stored)?.collect()
 }
 
 pub fn held_sums(db: &Connection) -> Result<HashMap<u32, u128>> {
+    let select = "SELECT id, account, transfer FROM held CROSS JOIN deposits ON id = deposit";
     let mut sums = HashMap::new();
-    for (_, account, transfer) in held(db)? {
+    for deposit in db.prepare(select)?.query_map([], stored)? {
+        let (_, account, transfer) = deposit?;
         *sums.entry(account).or_default() += u128::from(transfer.amount);
     }
     Ok(sums)

@@ -4,7 +4,7 @@
 use super::store::{keep, next_bundle, receipt_in};
 use crate::{Fate, Sent, column::column};
 use lantern_protocol::{
-    Bundle, Digest, Lane, Receipt, Reference, SignedTransfer, Transfer, encode,
+    Address, Bundle, Digest, Lane, Receipt, Reference, SignedTransfer, Transfer, encode,
 };
 use lantern_wallet_rules::{Asked, Books, Contents, Earlier, contents, stamp};
 use rusqlite::{Connection, OptionalExtension as _, Result, Row, params};
@@ -32,9 +32,70 @@ pub const SCHEMA: &str = "
     CREATE INDEX alike ON sent (account, contents) WHERE contents NOTNULL;
     CREATE TABLE places (account INTEGER, indexer TEXT, cursor TEXT NOT NULL, PRIMARY KEY (account, indexer));";
 
-/// Adds `restored`: the accounts that had money when they were opened here.
-pub fn upgrade(db: &Connection) -> Result<()> {
-    db.execute_batch("CREATE TABLE IF NOT EXISTS restored (account INTEGER PRIMARY KEY)")
+/// `restored` has the accounts that had money when they were opened here. `level` has the file's home, if it has [caught up](super::survey) there.
+const ADDED: &str = "
+    CREATE TABLE IF NOT EXISTS restored (account INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS level AS SELECT NULL AS home;
+    CREATE INDEX IF NOT EXISTS payees ON sent (substr(signed, 41, 40)) WHERE reference NOTNULL AND key ISNULL;";
+
+/// How many transfers from elsewhere, with a payment's recipient and amount, are tried for its id. A stamp depends on its
+/// sender, so each costs a hash, and a million accounts may have paid the same fee.
+const LOOKALIKES: usize = 256;
+
+/// Adds what 0.3.0 lacks, and returns the home in which it last caught up.
+pub fn upgrade(db: &Connection) -> Result<Option<String>> {
+    db.execute_batch(ADDED)?;
+    db.query_row("SELECT home FROM level", [], |row| row.get(0))
+}
+
+pub fn set_level_at(db: &Connection, home: Option<&String>) -> Result<()> {
+    (db.execute("UPDATE level SET home = ?1 WHERE home IS NOT ?1", [home])).map(drop)
+}
+
+/// Those of these accounts that may lack a receipt before their next slots.
+pub fn behind(db: &Connection, nexts: Vec<(u32, u64)>) -> Result<Vec<(u32, u64)>> {
+    let (mut behind, first) = (Vec::new(), Address::default().lane(0));
+    for (account, next) in nexts {
+        if unproved(db, account, first)? < next {
+            behind.push((account, next));
+        }
+    }
+    Ok(behind)
+}
+
+/// A transfer with which another folder has paid `asked` from another account. It bears the id's stamp, or follows its marker.
+fn paid_from_another(db: &Connection, account: u32, asked: Asked<'_>) -> Result<Option<Earlier>> {
+    let mut select = db.prepare_cached(
+        "SELECT signed, (SELECT reference FROM sent WHERE account = it.account AND sequence = it.sequence - 1 AND ?4)
+         FROM sent AS it INDEXED BY payees
+         WHERE substr(signed, 41, 40) = ?1 AND reference NOTNULL AND key ISNULL AND account != ?2 ORDER BY rowid DESC LIMIT ?3",
+    )?;
+    let Transfer {
+        recipient, amount, ..
+    } = asked.transfer;
+    let mut rows = select.query(params![
+        encode(&(recipient, amount)),
+        account,
+        LOOKALIKES,
+        asked.marker().is_some()
+    ])?;
+    while let Some(row) = rows.next()? {
+        let transfer = column::<SignedTransfer>(row, 0)?.transfer;
+        let (theirs, before) = (Asked { transfer, ..asked }, row.get::<_, Option<_>>(1)?);
+        if theirs
+            .marker()
+            .is_none_or(|marker| before == Some(marker.reference.0))
+        {
+            let key = asked.key.map(Into::into);
+            return Ok(Some(Earlier {
+                transfer,
+                key,
+                is_own: false,
+                is_dead: false,
+            }));
+        }
+    }
+    Ok(None)
 }
 
 pub fn note_restored(db: &Connection, accounts: &[u32]) -> Result<()> {
@@ -78,6 +139,11 @@ pub fn books(db: &Connection, account: u32, asked: Option<Asked<'_>>) -> Result<
             (earlier, true) => books.pending.push(earlier),
             (earlier, false) => books.certified.push(earlier),
         }
+    }
+    if let Some(asked) = asked {
+        books
+            .certified
+            .extend(paid_from_another(db, account, asked)?);
     }
 
     let mut last = db.prepare_cached(&format!(

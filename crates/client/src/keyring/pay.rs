@@ -37,7 +37,7 @@ struct Payer<'a> {
 
 impl Keyring {
     /// Pays from `account`, and returns the transfer once its [receipt](Self::receipt) is verified and stored. The payment needs
-    /// a [key](Payment::key), which names it in the whole keyring. However often that is repeated with this account, in any
+    /// a [key](Payment::key), which names it in the whole keyring. However often that is repeated, in any
     /// folder, it is paid once. Call this from many tasks at once: each account pays one at a time.
     pub async fn pay(&self, account: u32, payment: Payment) -> Result<Transfer, Error> {
         let key = payment.key.clone().unwrap_or_default();
@@ -194,7 +194,9 @@ impl Payer<'_> {
     async fn run(&mut self) -> Result<Option<Transfer>, Error> {
         let (store, account) = (&self.keyring.shared.outbox, self.account);
         let rules = self.client.rules(self.key.address());
+        let mut has_surveyed = false;
         loop {
+            has_surveyed |= self.keyring.shared.survey.is_done();
             let asked = self.asked.clone();
             let books = store.run(move |db| outbox::books(db, account, ask(&asked)));
             let books = Books {
@@ -252,6 +254,13 @@ impl Payer<'_> {
                 }
                 Turn::MayBeHeld(sequence) => self.doubt(&top, Error::MayBeHeld(sequence))?,
                 Turn::Unfunded(spare) => return Err(self.unfunded(spare)),
+                Turn::Look | Turn::Mark(_) | Turn::Sign(_) if !has_surveyed => {
+                    let lacking = self.keyring.survey(&self.client).await?;
+                    if lacking > 0 && !self.keyring.not_paid_before {
+                        return Err(Error::UnknownTransfers(lacking));
+                    }
+                    (has_surveyed, self.client) = (true, self.client.since(Instant::now()));
+                }
                 Turn::Look => self.look(&books, &top).await?,
                 Turn::Send(transfer) => self.send_stored(transfer).await?,
                 Turn::Mark(marker) => {
@@ -394,8 +403,8 @@ impl Payer<'_> {
             transfer,
         };
         let late = |_| Error::Screen("it has not answered in time".into());
-        let allowed = timeout(self.client.time_left(), self.keyring.allows(vec![payout]));
-        if allowed.await.map_err(late)?? != [true] {
+        let allowed = timeout(self.client.time_left(), self.keyring.allows(payout));
+        if !allowed.await.map_err(late)?.map_err(Error::Screen)? {
             return Err(Error::Refused(id));
         }
         let spare = self.client.rules(transfer.sender).spare(top);

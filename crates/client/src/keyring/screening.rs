@@ -1,11 +1,35 @@
 //! Screening. A hold is only a row of the inbox, which an old copy lacks, and a deposit can be spent before any stream has come
 //! to it. So a keyring with a hook spends what it knows to have passed, and never merely what it does not know to be held.
 
-use super::{Deposit, Keyring, Screened, deposits::deposit, follow::POLL, inbox, lock};
-use crate::{Client, Error, Hint, History};
+use super::{Deposit, Keyring, Screened, Shared, deposits::deposit, follow::POLL, inbox, lock};
+use crate::{Client, Error, Hint, History, ScreenError};
+use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{MAX_BATCH, Slot};
 use lantern_wallet_rules::PATIENCE;
+use std::sync::Arc;
 use tokio::time::{sleep, timeout};
+
+/// How many deposits the hook is asked about at once, and before their verdicts are stored.
+const ASKED_AT_ONCE: usize = 32;
+const ASKED_IN_A_PASS: usize = 256;
+
+/// What came of screening some deposits.
+#[derive(Default)]
+pub(super) struct Pass {
+    /// Whether any had never been screened.
+    pub has_new: bool,
+    pub has_verdict: bool,
+    /// Why the hook gave none on one of them.
+    pub failure: Option<ScreenError>,
+}
+
+impl Shared {
+    async fn reload_held(self: &Arc<Self>) -> Result<(), Error> {
+        let shared = self.clone();
+        let load = move |db: &_| inbox::held_sums(db).map(|it| *lock(&shared.held) = it);
+        self.inbox.run(load).await
+    }
+}
 
 impl Keyring {
     /// The deposits that [screening](Self::with_screen) has kept out of the stream. Their accounts cannot spend them.
@@ -25,9 +49,7 @@ impl Keyring {
         let release = tokio::spawn(async move {
             let released = shared.inbox.run(move |db| inbox::release(db, slot)).await?;
             if released.is_some() {
-                let held = shared.clone();
-                let load = move |db: &_| inbox::held_sums(db).map(|it| *lock(&held.held) = it);
-                shared.inbox.run(load).await?;
+                shared.reload_held().await?;
             }
             Ok(released.is_some())
         });
@@ -47,13 +69,23 @@ impl Keyring {
         let Some(history) = self.screen.as_ref().and(self.client.history()) else {
             return Ok(held());
         };
+        let has_unanswered =
+            || (self.shared.inbox).run(move |db| inbox::has_unanswered(db, account));
         let withheld = async {
             let (mut indexers, mut pause) = (Vec::<History>::new(), POLL);
             loop {
                 let known = self.shared.inbox.run(move |db| inbox::known(db, account));
                 let (known, unscreened) = known.await?;
                 if let Some(latest) = unscreened {
-                    while self.screen_deposits(latest).await? {}
+                    while self.screen_deposits(latest).await?.has_new {}
+                }
+                if held() > slack && has_unanswered().await? {
+                    match self.screen_deposits(0).await?.failure {
+                        Some(why) if held() > slack && has_unanswered().await? => {
+                            return Err(Error::Screen(why));
+                        }
+                        _ => continue,
+                    }
                 }
                 let unknown = credited.saturating_sub(known);
                 if unknown == 0 || held() > slack || unknown + held() <= slack {
@@ -69,7 +101,7 @@ impl Keyring {
                 let note = move |db: &_| inbox::note_credits(db, [(account, credited)], false);
                 self.shared.inbox.run(note).await?;
                 let _alone = self.shared.alone.acquire().await;
-                let copy = self.copy_received(&indexer, account);
+                let copy = self.copy_received(&indexer, account, false);
                 match timeout(client.time_left() / 3, copy).await {
                     Err(_) | Ok(Ok(()) | Err(Error::NoHistory(_))) => {}
                     Ok(Err(error)) => return Err(error),
@@ -81,37 +113,79 @@ impl Keyring {
         withheld.map_err(|_| Error::Unanswered(Hint::own(late)))?
     }
 
-    /// Screens the next deposits, unless all up to the id `wanted` are screened. Says whether there were any.
-    pub(super) async fn screen_deposits(&self, wanted: u64) -> Result<bool, Error> {
-        let _alone = self.shared.screening.lock().await;
-        let unscreened = move |db: &_| inbox::unscreened(db, wanted, MAX_BATCH);
-        let mut new = self.shared.inbox.run(unscreened).await?;
-        let Some(&(last, ..)) = new.last() else {
-            return Ok(false);
-        };
-        new.retain(|(.., transfer)| transfer.sender != transfer.recipient);
-        let table = self.table().await?;
-        let asked = new.iter().map(|&it| deposit(&table.read(), it));
-        let allowed = self.allows(asked.map(Screened::Deposit).collect()).await?;
-        let verdicts = Vec::from_iter(new.into_iter().zip(allowed));
-        let shared = self.shared.clone();
-        // Whoever sees a deposit screened must see its hold too.
-        let store = move |db: &_| {
-            if inbox::screen(db, last, &verdicts)? {
-                *lock(&shared.held) = inbox::held_sums(db)?;
-            }
-            Ok(true)
-        };
-        self.shared.inbox.run(store).await
+    /// Screens the next deposits up to the id `wanted`, and some on which the hook has failed. That ends, and is stored, even
+    /// if its caller goes.
+    pub(super) async fn screen_deposits(&self, wanted: u64) -> Result<Pass, Error> {
+        let (alone, keyring) = (
+            self.shared.screening.clone().lock_owned().await,
+            self.clone(),
+        );
+        let pass = tokio::spawn(async move {
+            let _alone = alone;
+            keyring.pass(wanted).await
+        });
+        pass.await.expect("screening does not panic")
     }
 
-    /// Whether the hook allows each of `all`.
-    pub(super) async fn allows(&self, all: Vec<Screened>) -> Result<Vec<bool>, Error> {
-        let Some(screen) = self.screen.clone() else {
-            return Ok(vec![true; all.len()]);
+    async fn pass(&self, wanted: u64) -> Result<Pass, Error> {
+        let most = self.screen.as_ref().map_or(MAX_BATCH, |_| ASKED_IN_A_PASS);
+        let due = move |db: &_| {
+            Ok((
+                inbox::unanswered(db, most)?,
+                inbox::unscreened(db, wanted, most)?,
+            ))
         };
-        let asking = tokio::task::spawn_blocking(move || all.iter().map(&*screen).collect());
-        let answers = asking.await.unwrap_or_else(|panic| Err(panic.into()));
-        answers.map_err(Error::Screen)
+        let (mut due, new) = self.shared.inbox.run(due).await?;
+        let last = new.last().map(|it| it.0);
+        due.extend(
+            (new.into_iter()).filter(|(.., transfer)| transfer.sender != transfer.recipient),
+        );
+        let mut pass = Pass {
+            has_new: last.is_some(),
+            ..Pass::default()
+        };
+        if due.is_empty() && !pass.has_new {
+            return Ok(pass);
+        }
+
+        let table = self.table().await?;
+        let asked = Vec::from_iter(
+            due.iter()
+                .map(|&it| Screened::Deposit(deposit(&table.read(), it))),
+        );
+        let answers = stream::iter(asked)
+            .map(|it| self.allows(it))
+            .buffered(ASKED_AT_ONCE);
+        let answers: Vec<_> = answers.collect().await;
+        let verdicts = answers.iter().map(|it| it.as_ref().ok().copied());
+        let verdicts = Vec::from_iter(due.into_iter().zip(verdicts));
+        pass.has_verdict = answers.iter().any(Result::is_ok);
+        pass.failure = answers.into_iter().find_map(Result::err);
+
+        // Whoever sees a deposit screened must see its hold too, but money is free only once that is on disk.
+        let shared = self.shared.clone();
+        let store = move |db: &_| {
+            let changes = inbox::screen(db, last.unwrap_or(0), &verdicts)?;
+            let mut sums = lock(&shared.held);
+            for &(account, more) in changes.iter().filter(|it| it.1 > 0) {
+                *sums.entry(account).or_default() += more.unsigned_abs();
+            }
+            Ok(changes.iter().any(|it| it.1 < 0))
+        };
+        let has_freed = self.shared.inbox.run(store).await;
+        if !matches!(has_freed, Ok(false)) {
+            self.shared.reload_held().await?;
+        }
+        has_freed?;
+        Ok(pass)
+    }
+
+    /// Whether the hook allows it.
+    pub(super) async fn allows(&self, asked: Screened) -> Result<bool, ScreenError> {
+        let Some(screen) = self.screen.clone() else {
+            return Ok(true);
+        };
+        let asking = tokio::task::spawn_blocking(move || screen(&asked));
+        asking.await.unwrap_or_else(|panic| Err(panic.into()))
     }
 }

@@ -378,3 +378,16 @@ async fn a_list_that_no_gateway_has_room_for_is_refused_and_one_with_room_is_eno
     let paid = follow(&urls, None).next_or_refusal().await.unwrap();
     assert_eq!(paid.transfers().count(), 1);
 }
+
+/// Bug Z5207.
+#[tokio::test]
+async fn a_gap_that_only_a_witness_admits_is_reported() {
+    let urls = join_all([1, 0].map(|shown| serve(feed_router(shown, credited(2))))).await;
+    let (told, untold) = (
+        follow(&urls, Some("7")).holding(0, []),
+        follow(&urls, Some("7")),
+    );
+    let gap = async |mut payments: Payments| while !payments.next().await.gap {};
+    let both = join_all([told, untold].map(gap));
+    (tokio::time::timeout(Duration::from_secs(120), both).await).expect("the gap was dropped");
+}

@@ -156,3 +156,51 @@ async fn a_wallet_and_a_keyring_do_not_sign_from_one_folder() {
     assert_eq!((refused.code(), times_paid(&scene, 30)), ("wallet", 0));
     keyring.pay(0, payment(30, "cake")).await.unwrap();
 }
+
+/// Bug KN3.
+#[tokio::test]
+async fn an_old_folder_and_a_new_one_refuse_an_id_that_another_account_has_paid() {
+    for asked in [|id| payment(100, id), |id| bill(100, Some(id))] {
+        let scene = Scene::new();
+        let (old, new) = (folder(&scene), folder(&scene));
+        open(&scene, old.path(), Honest).await.close().await;
+        let first = open(&scene, scene.folder.path(), Honest).await;
+        first.pay(0, asked("withdrawal")).await.unwrap();
+
+        for folder in [&old, &new] {
+            let keyring = open(&scene, folder.path(), Honest).await;
+            let again = keyring.pay(1, asked("withdrawal")).await;
+            assert!(matches!(again, Err(Error::KeyReused(_))), "{again:?}");
+        }
+        let keyring = open(&scene, old.path(), Honest).await;
+        keyring.pay(1, asked("another")).await.unwrap();
+        assert_eq!(times_paid(&scene, 100), 2);
+    }
+}
+
+#[tokio::test]
+async fn it_is_unsure_while_nobody_shows_what_another_account_has_paid() {
+    let scene = Scene::new();
+    let paid = scene.elsewhere(0, 100).transfer;
+    scene.fake.ledger().settled.insert(paid.slot(), paid);
+    scene.fake.ledger().pruned = true;
+    let keyring = open(&scene, scene.folder.path(), Honest).await;
+    let unsure = keyring.pay(1, payment(100, "a")).await.unwrap_err();
+    assert_eq!(unsure.code(), "unsure");
+    (keyring.not_paid_before().pay(1, payment(100, "a")).await).unwrap();
+    scene.fake.ledger().pruned = false;
+    keyring.pay(1, payment(100, "b")).await.unwrap();
+}
+
+/// What is left of bug KN3.
+#[tokio::test]
+#[should_panic(expected = "it is paid twice")]
+async fn two_folders_that_are_open_at_once_pay_an_id_from_one_account_only() {
+    let scene = Scene::new();
+    let other = folder(&scene);
+    let one = open(&scene, scene.folder.path(), Honest).await;
+    let other = open(&scene, other.path(), Honest).await;
+    one.pay(0, payment(100, "withdrawal")).await.unwrap();
+    _ = other.pay(1, payment(100, "withdrawal")).await;
+    assert_eq!(times_paid(&scene, 100), 1, "it is paid twice");
+}

@@ -141,3 +141,22 @@ async fn a_release_that_knows_no_nonce_cannot_repeat_a_pending_payment() {
     wallet.finish().await.unwrap();
     store().unwrap();
 }
+
+/// The SDK of `6b8a55a2` wrote these files. Its account 1 paid the id `paid`, and then left `pending`, with a reference, so.
+#[tokio::test]
+async fn a_keyring_of_version_1_keeps_its_accounts_ids_and_receipts() {
+    let (folder, fake) = (copy_of("tests/keyring-1"), Fake::new());
+    let client = fake.client(&[Honest]).await;
+    let keyring = lantern_client::Keyring::open(folder.path(), client, None).unwrap();
+    assert_eq!(keyring.addresses(0..2).await.unwrap().len(), 2);
+    let paid = keyring.pay(1, payment(100, "paid")).await.unwrap();
+    assert!(fake.ledger().seen.is_empty());
+    let receipt = keyring.receipt(paid.slot()).await.unwrap().unwrap();
+    keyring.client().verify(receipt).await.unwrap();
+    fake.ledger().settled.insert(paid.slot(), paid);
+
+    keyring.pay(1, payment(300, "new")).await.unwrap();
+    keyring.pay(1, bill(200, Some("pending"))).await.unwrap();
+    let amounts: Vec<_> = fake.ledger().settled.values().map(|it| it.amount).collect();
+    assert_eq!(amounts, [100, 200, 300]);
+}

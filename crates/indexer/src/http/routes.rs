@@ -16,13 +16,17 @@ use lantern_protocol::{
     Address, Digest, Genesis, Rank, Receipt, Slot,
     api::RosterList,
     encode,
-    history::{Holes, IndexerStatus, Opening, Page, Record, Search, Volume, VolumeQuery},
+    history::{Holes, IndexerStatus, Opening, Order, Page, Record, Search, Volume, VolumeQuery},
 };
 use serde::Deserialize;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// About how many holes one page lists.
 const HOLES_IN_A_PAGE: usize = 1_000;
+
+/// How long an answer waits for all that a quorum has settled, before it says that it may lack some. Clients turn to
+/// another indexer after 5 s.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 type Reply<T> = Result<Json<T>, Fault>;
 
@@ -47,10 +51,22 @@ pub struct Resume<T> {
     responses((status = 200, description = "One page", body = Page), Problems),
 )]
 pub async fn search(visitor: Visitor, Asked((), search): Asked<(), Search>) -> Reply<Page> {
-    let view = visitor.view()?;
-    visitor
-        .in_turn(async move { Ok(Json(view.page(&search).await?)) })
-        .await
+    let page = async |view: View| {
+        let search = search.clone();
+        (visitor.in_turn(async move { Ok(Json(view.page(&search).await?)) })).await
+    };
+    // The newest transfers begin one order, and end the other. Only a page that should have them needs a fresh view.
+    if search.order == Order::Oldest || search.cursor.is_some() {
+        let early = page(visitor.view()?).await?;
+        let has_newest = match search.order {
+            Order::Newest => early.restarted,
+            Order::Oldest => !early.more,
+        };
+        if !has_newest || early.incomplete {
+            return Ok(early);
+        }
+    }
+    page(visitor.view_through(search.until, PATIENCE).await?).await
 }
 
 /// An account's transfers
@@ -125,26 +141,27 @@ pub async fn receipt_by_slot(
     find_receipt(visitor, Key::Slot(Slot { sender, sequence })).await
 }
 
-async fn find(view: &View, key: Key) -> Result<Row, Fault> {
-    let row = view.look_up(key).await?;
+/// The row of `key`, and a view that has it. It is denied only by a fresh one.
+async fn find(visitor: &Visitor, key: Key) -> Result<(Row, View), Fault> {
+    let look_up = |view: View| visitor.in_turn(async move { Ok((view.look_up(key).await?, view)) });
+    let (mut row, mut view) = look_up(visitor.view()?).await?;
     if row.is_none() {
-        Fault::unless_whole(view).map_err(Fault::ask_elsewhere)?;
+        (row, view) = look_up(visitor.view_through(None, PATIENCE).await?).await?;
     }
-    row.ok_or_else(|| Fault::not_found("this indexer holds no such transfer"))
+    if row.is_none() {
+        Fault::unless_whole(&view).map_err(Fault::ask_elsewhere)?;
+    }
+    let row = row.ok_or_else(|| Fault::not_found("this indexer holds no such transfer"))?;
+    Ok((row, view))
 }
 
 async fn find_record(visitor: Visitor, key: Key) -> Reply<Record> {
-    let view = visitor.view()?;
-    visitor
-        .in_turn(async move { Ok(Json(record(&find(&view, key).await?))) })
-        .await
+    Ok(Json(record(&find(&visitor, key).await?.0)))
 }
 
 async fn find_receipt(visitor: Visitor, key: Key) -> Reply<Receipt> {
-    let view = visitor.view()?;
-    visitor
-        .in_turn(async move { Ok(Json(view.receipt(find(&view, key).await?).await?)) })
-        .await
+    let (row, view) = find(&visitor, key).await?;
+    (visitor.in_turn(async move { Ok(Json(view.receipt(row).await?)) })).await
 }
 
 /// An account's opening balance

@@ -11,7 +11,6 @@ use super::{
     turns::Visitor,
 };
 use crate::{
-    position,
     shared::View,
     store::{Head, Store},
 };
@@ -27,23 +26,17 @@ use futures_util::{StreamExt as _, stream};
 use jiff::Timestamp;
 use lantern_client::format_amount;
 use lantern_protocol::{
-    Address, Millis, Reference,
+    Address, Reference,
     history::{Direction, MAX_LIMIT, Order, Record, Search},
 };
 use serde::Deserialize;
 use std::{
     sync::{Arc, Weak},
-    time::{Duration, Instant},
+    time::Duration,
 };
-use tokio::time::sleep;
 use utoipa::IntoParams;
 
 const HEADER: &str = "issued,direction,counterparty,amount,reference,sender,sequence,id\r\n";
-
-/// Far more than an indexer may lag unnoticed, and than a payment takes to settle.
-const LONG_AGO: Millis = 300_000;
-
-const POLL: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -82,7 +75,7 @@ pub async fn statement(
         limit: Some(MAX_LIMIT),
         ..Search::account(account)
     };
-    let view = view_through(&visitor, period.until).await?;
+    let view = visitor.view_through(period.until, Duration::MAX).await?;
     let statement = Statement {
         store: Arc::downgrade(&view.store),
         head: view.head,
@@ -118,20 +111,6 @@ pub async fn statement(
     ];
     let parts = stream::iter([Ok(HEADER.to_owned() + &first)]).chain(rest);
     Ok((headers, length, Body::from_stream(parts)))
-}
-
-/// A view that holds all that a quorum has settled by now, or says that it may not. One of those comes soon, since a view that is
-/// far behind is in doubt. A period that ended long before that needs no wait.
-async fn view_through(visitor: &Visitor, until: Option<Millis>) -> Result<View, Fault> {
-    let asked = Instant::now();
-    let is_past = until.is_some_and(|until| until < position::now().saturating_sub(LONG_AGO));
-    loop {
-        let view = visitor.view()?;
-        if is_past || view.doubt.is_some() || view.reach.as_of >= Some(asked) {
-            return Ok(view);
-        }
-        sleep(POLL).await;
-    }
 }
 
 struct Statement {

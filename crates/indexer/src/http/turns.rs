@@ -5,9 +5,13 @@
 //! clients there are, and however much each of them asks at once.
 
 use super::problem::Fault;
-use crate::shared::{Shared, View};
+use crate::{
+    position,
+    shared::{Shared, View},
+};
 use axum::{extract::FromRequestParts, http::request::Parts};
 use lantern_http::Caller;
+use lantern_protocol::Millis;
 use parking_lot::Mutex;
 use std::{
     collections::{HashMap, VecDeque},
@@ -31,6 +35,9 @@ const WAIT_FOR_TURN: Duration = Duration::from_secs(5);
 
 /// What a client has used is halved this often. It is forgotten once that leaves less than a millisecond.
 const HALF_LIFE: Duration = Duration::from_secs(5);
+
+/// Far more than an indexer may lag unnoticed, and than a payment takes to settle.
+const LONG_AGO: Millis = 300_000;
 
 pub struct Turns {
     per_client: usize,
@@ -188,9 +195,24 @@ impl Visitor {
 
     /// The database, as far as its last commit.
     pub fn view(&self) -> Result<View, Fault> {
-        let view = self.shared.view();
-        view.ok_or_else(|| Fault::unavailable("the database is not open yet; /v1/status says why"))
+        self.shared.view().ok_or_else(not_open)
     }
+
+    /// A [fresh view](Shared::fresh_view), for a period that ends at `until`. One that ended long ago needs no wait.
+    pub async fn view_through(
+        &self,
+        until: Option<Millis>,
+        patience: Duration,
+    ) -> Result<View, Fault> {
+        if until.is_some_and(|until| until < position::now().saturating_sub(LONG_AGO)) {
+            return self.view();
+        }
+        self.shared.fresh_view(patience).await.ok_or_else(not_open)
+    }
+}
+
+fn not_open() -> Fault {
+    Fault::unavailable("the database is not open yet; /v1/status says why")
 }
 
 impl<S: Sync> FromRequestParts<S> for Visitor {

@@ -283,3 +283,31 @@ fn list_again(world: &World, transfers: Vec<Transfer>, issued: u64) {
         feed.entries.push((entry.id(&world.network), entry.clone()));
     }
 }
+
+/// Bug KN5.
+#[tokio::test]
+async fn what_has_only_just_settled_is_neither_denied_nor_left_out() {
+    let world = World::new().await;
+    let indexer = Indexer::start(&world);
+    for order in [None, Some(Order::Newest), Some(Order::Oldest)].repeat(2) {
+        indexer.is_whole(&world).await;
+        let paid = world.pay(1)[0];
+        let Some(order) = order else {
+            let answer = indexer.history.receipt(paid.slot()).await;
+            assert!(!matches!(answer, Err(Error::NoReceipt(_))), "it is denied");
+            continue;
+        };
+        let page = indexer
+            .history
+            .page(&Search {
+                order,
+                ..Search::default()
+            })
+            .await
+            .unwrap();
+        assert!(
+            page.incomplete || page.receipt(paid.slot()).is_some(),
+            "it is left out"
+        );
+    }
+}
