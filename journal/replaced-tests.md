@@ -2203,3 +2203,4 @@ These come with "Let no signer pay twice, or share a transfer between ids". Anot
 | `an_offline_folder_that_is_put_back_…` | Its backup is from before the folder was ever opened. Stricter |
 | `last_months_transfers_…` and `a_payout_that_stops_again_…` | The sequences that they give are two higher, for two markers. No assertion changed |
 | `holders_thaw_a_contest_…` | It needs a holder to sign a rival, and got one through Z5209. Its copy now loses its id, as on another machine |
+| The open bug F26 | Its rival after a reboot is now a control that must be refused. It shows the bug with the state folder gone too |

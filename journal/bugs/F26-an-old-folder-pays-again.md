@@ -1,6 +1,6 @@
 # F26: an old folder paid again, and a restored holder signed a rival
 
-> 2027-01-09, `619b9194`. Rank 2. **Fixed,** but for a machine that has rebooted, which is [K4](K4-a-restore-signs-a-rival.md).
+> 2027-01-09, `619b9194`. Rank 2. **Fixed,** but for a whole disk that goes back, which is [K4](K4-a-restore-signs-a-rival.md).
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -33,3 +33,10 @@ One name for the account alone was rejected. Holders who rehearse on one machine
 A system with no `/dev/shm` is always in that state. So is a backup from before the id that is put in another place.
 
 [A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, accepted that only for a whole disk that goes back, or another machine. [A script](../../check/open-bugs/wallets/f26_old_folder_pays_again.py) shows the rival after a reboot.
+
+## A folder that is put back after a reboot
+
+The same files are now also written, and synced, under `$XDG_STATE_HOME/lantern/slots`, which is `~/.local/state` by default. So a reboot, or a logout that clears shared memory, forgets nothing. The script now demands a refusal after a reboot, and shows the rival only with that folder gone too: the case that the second reader accepted.
+It costs two small files and four syncs for each signature, which are never removed. A machine with no writable home has only its memory, as before.
+
+We did not take the other cheap fix that was proposed, which is one order of gateways for a wallet that is restored or has seen another copy. By argument it does harm: the other copy, or the lost one, still used the near gateway, so in one region the two would now meet at different gateways where they had met at one.

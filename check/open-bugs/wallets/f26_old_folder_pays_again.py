@@ -1,4 +1,4 @@
-"""After a reboot, a holder's restored folder signs a second transfer for a slot. The rest of F26 is fixed, and is the control."""
+"""Once its whole disk has gone back, a holder signs a second transfer for a slot. The rest of F26 is fixed, and is the control."""
 
 import os
 import shutil
@@ -39,13 +39,17 @@ def test(net):
         return second if second.rc else net.run("holder", "sign", "request.json", "--wallet", "h-security", "--yes")
 
     need(rival(net.bin).rc == 1, "with no reboot, the restored folder should refuse")
-    # A reboot empties shared memory.
-    rebooted = net.write(
-        "rebooted", f"""#!/bin/sh\nexec unshare --mount sh -c 'mount -t tmpfs none /dev/shm && exec "$@"' sh "{net.bin}" "$@"\n"""
-    )
-    os.chmod(rebooted, 0o755)
-    second = rival(rebooted)
-    print("a rival, with the shared holder's folder restored after a reboot:", second.rc, second.last.get("error", "signed"))
+
+    def rebooted(state):
+        """A reboot empties shared memory."""
+        boot = "unshare --mount sh -c 'mount -t tmpfs none /dev/shm && exec \"$@\"' sh"
+        program = net.write("rebooted", f'#!/bin/sh\n{state} exec {boot} "{net.bin}" "$@"\n')
+        os.chmod(program, 0o755)
+        return program
+
+    need(rival(rebooted("")).rc == 1, "after a reboot, the restored folder should still refuse")
+    second = rival(rebooted(f"XDG_STATE_HOME={net.dir}/old-state"))
+    print("a rival, with the holder's whole disk restored:", second.rc, second.last.get("error", "signed"))
     return second.rc == 0
 
 

@@ -22,8 +22,8 @@ use lantern_protocol::{
 use lantern_wallet_rules::{Asked, Row, Till};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range, path::Path};
+use witness::Witness;
 pub(super) use witness::name_folder;
-use witness::{MEMORY, Witness};
 
 const PASSED: Error = Error::BadDraft("the draft is for a slot that this wallet has passed");
 
@@ -261,8 +261,7 @@ impl OfflineWallet {
         let counters = draft.check(&self.network)?;
 
         let witness = &self.witness;
-        let unusable = |error| Error::File(MEMORY.into(), error);
-        let check_witness = || match witness.recall(transfer.slot()).map_err(unusable)? {
+        let check_witness = || match witness.recall(transfer.slot())? {
             Some(earlier) if earlier.transfer != transfer => Err(Error::SlotTaken(earlier.into())),
             _ => Ok(()),
         };
@@ -302,7 +301,7 @@ impl OfflineWallet {
             let tally = draft.tally_after(&self.network, &counters, ours)?;
             if let Some(row) = row {
                 // A copy of the folder may be signing at this moment.
-                witness.note(&row).map_err(unusable)?;
+                witness.note(&row)?;
                 check_witness()?;
                 books.insert(None, &row)?;
                 books.set_tally(tally)?;
