@@ -1091,3 +1091,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [KN5](KN5-an-indexer-denies-what-is-new.md) | 1 | An indexer denies a transfer that has just settled | Fixed |
 | [KN15](KN15-a-busy-account-hides-a-deposit.md) | 3 | A lying indexer hides a keyring's deposit while that account is busy | Fixed |
 | [Z5606](Z5606-a-slow-hook-starves-a-keyring.md) | 2 | A slow hook starves a keyring for ever | Fixed |
+| [Z7024](Z7024-two-drafts-are-one-payment.md) | 1 | Two drafts are called paid for one transfer | Fixed |
+| [Z7023](Z7023-unsigned-and-then-paid.md) | 1 | A keyring pays what it called unsigned, after a failed sync | Fixed |
+| [Z7022](Z7022-sent-before-it-is-synced.md) | 3 | A transfer is sent that is not synced, and a power cut then frees its slot | Fixed |

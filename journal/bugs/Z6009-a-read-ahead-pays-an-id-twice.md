@@ -2,7 +2,7 @@
 
 > 2027-01-10, `6b8a55a2`. Rank 1. **Fixed in Rust and Python.**
 
-**Found by** a model that reviewed the code. Nobody had shown it.
+**Found by** a model that reviewed the code. A tester then showed it, as Z7020.
 
 **How it showed.** In the test a phone prepared. A laptop thawed, and paid the id on a true word. The phone then paid it from what the closed lane held.
 

@@ -31,8 +31,8 @@ test("the dashboard tells the truth", { timeout: 600_000 }, async (t) => {
     while ((await api(path))[field] !== value) await sleep(50);
   }
   /** Pays `amount` towards `invoice`, and returns the payment. */
-  async function pay({ id }, amount) {
-    const receipt = lantern("pay", shop, amount, "--reference", id, ...alice);
+  async function pay({ id }, amount, ...options) {
+    const receipt = lantern("pay", shop, amount, "--reference", id, ...alice, ...options);
     return api("receipts", receipt);
   }
   async function paidLate(amount) {
@@ -128,7 +128,7 @@ test("the dashboard tells the truth", { timeout: 600_000 }, async (t) => {
     const invoice = await api("invoices", { amount: "500", order_id: "twice" });
     await api("refunds", { payment: (await pay(invoice, "5.00")).id });
     await until(`invoices/${invoice.id}`, "refunded", "500");
-    await pay(invoice, "5.00");
+    await pay(invoice, "5.00", "--id", "second payer", "--not-paid-before");
     await open(page, "invoices?attention=true&q=twice");
     assert.equal(await page.locator("tbody .badge").innerText(), "Paid, excess");
     await open(page, `invoices/${invoice.id}`);

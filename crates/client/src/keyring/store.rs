@@ -121,13 +121,21 @@ impl Store {
 }
 
 /// Works until the store is dropped or closed. Returns those who wait for that.
+///
+/// After a kill, the log may end in a commit that was never synced. After a failure, it may end in one that this connection
+/// ignores, and that the next start would recover. So the transaction that follows either always writes, which syncs the
+/// first and overwrites the second before any caller hears what is stored.
 fn serve(mut db: Connection, queue: &mpsc::Receiver<Job>) -> Vec<oneshot::Sender<()>> {
-    let mut closing = Vec::new();
+    let (mut closing, mut is_unsure) = (Vec::new(), true);
     while closing.is_empty()
         && let Ok(first) = queue.recv()
     {
         let jobs = Vec::from_iter([first].into_iter().chain(queue.try_iter()));
         let (mut transaction, mut replies) = (db.transaction(), Vec::new());
+        if is_unsure {
+            let write = |open: &Connection| open.pragma_update(None, "user_version", VERSION);
+            transaction = transaction.and_then(|open| write(&open).map(|()| open));
+        }
         for job in jobs {
             match job {
                 Job::Close(waiter) => closing.push(waiter),
@@ -139,6 +147,7 @@ fn serve(mut db: Connection, queue: &mpsc::Receiver<Job>) -> Vec<oneshot::Sender
             }
         }
         let failure = transaction.and_then(|it| it.commit()).err();
+        is_unsure = failure.is_some();
         (replies.into_iter()).for_each(|reply| reply(failure.as_ref()));
     }
     closing
@@ -180,4 +189,28 @@ pub fn receipt_in(row: &Row<'_>) -> Result<Receipt> {
         inclusion: inclusion.ok_or(rusqlite::Error::InvalidColumnIndex(position))?,
         certificate: bundle.certificate,
     })
+}
+
+/// Bug Z7023. Whatever a failed commit has left at the end of the log must be overwritten.
+#[tokio::test]
+async fn after_a_failure_even_a_question_is_answered_only_once_the_log_is_written() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, ()) = Store::open(
+        &folder.path().join("db"),
+        Address::default(),
+        "",
+        |_| Ok(()),
+    )
+    .unwrap();
+    let log_after_a_question = async || {
+        store.run(next_bundle).await.unwrap();
+        std::fs::read(folder.path().join("db-wal")).unwrap()
+    };
+    let log = log_after_a_question().await;
+    assert!(log_after_a_question().await == log);
+    store
+        .run(|db| db.execute_batch("nonsense"))
+        .await
+        .unwrap_err();
+    assert!(log_after_a_question().await != log);
 }

@@ -17,9 +17,9 @@ use super::{
 use crate::{Client, Error, Payment, client::new_query, keyring};
 use lantern_protocol::{
     Address, Counters, Lane, LaneProof, LaneQuery, Network, Nonce, ProvedRoster, Reference,
-    SignedTransfer, Transfer,
+    SignedTransfer, Transfer, entropy,
 };
-use lantern_wallet_rules::{Asked, Row, Till};
+use lantern_wallet_rules::{Asked, Row, Till, names_nothing};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range, path::Path};
 use witness::Witness;
@@ -89,8 +89,13 @@ impl Client {
             return Err(Error::SlotTaken(Box::new(signed)));
         }
 
+        // Two drafts that are made before either is sent would otherwise be one transfer.
+        let mut transfer = payment.transfer(sender, next);
+        if transfer.reference == Reference::default() {
+            transfer.reference = lantern_wallet_rules::nonce(entropy::fresh());
+        }
         let mut draft = Draft {
-            transfer: payment.transfer(sender, next),
+            transfer,
             nonce,
             proof,
             thaw: None,
@@ -289,7 +294,7 @@ impl OfflineWallet {
             if let Some(grounds) = &draft.thaw {
                 grounds.check_no_skip(&books, &transfer, counters.next)?;
             }
-            let may_be_order = draft.thaw.is_none() && transfer.reference != Reference::default();
+            let may_be_order = draft.thaw.is_none() && !names_nothing(transfer.reference);
             if may_be_order && !self.not_paid_before {
                 history::check(&books, draft, draft.debited(&self.network, &counters))?;
             }

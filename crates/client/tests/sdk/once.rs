@@ -549,3 +549,23 @@ async fn an_offline_folder_signs_its_own_reference_again() {
     }
     assert_eq!(times_paid(&scene, 100), 2);
 }
+
+/// Bug Z7024.
+#[tokio::test]
+async fn two_drafts_of_like_payments_are_not_one_transfer() {
+    let scene = Scene::new();
+    let client = scene.fake.client(&[Honest]).await;
+    let mut cold = OfflineWallet::open(scene.folder.path(), scene.fake.network.clone()).unwrap();
+    let draft = async || {
+        client
+            .draft(scene.fake.sender, &payment(100, ""))
+            .await
+            .unwrap()
+    };
+    let (first, second) = (draft().await, draft().await);
+    assert_eq!(
+        cold.sign(&first, "").unwrap(),
+        cold.sign(&first, "").unwrap()
+    );
+    assert!(matches!(cold.sign(&second, ""), Err(Error::SlotTaken(_))));
+}

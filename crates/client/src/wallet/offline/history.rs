@@ -10,10 +10,10 @@ use crate::{
 };
 use futures_util::future::join_all;
 use lantern_protocol::{
-    Address, Reference, Slot, Transfer,
+    Address, Slot, Transfer,
     history::{Direction, MAX_LIMIT, Order, Search},
 };
-use lantern_wallet_rules::{Asked, PATIENCE};
+use lantern_wallet_rules::{Asked, PATIENCE, names_nothing};
 use std::{collections::BTreeMap, iter, ops::Range};
 use tokio::time::timeout;
 
@@ -21,7 +21,7 @@ use tokio::time::timeout;
 /// much before it.
 pub(super) async fn note_alike(client: &Client, draft: &mut Draft, debited: u128) {
     let transfer = &draft.transfer;
-    if transfer.reference == Reference::default() {
+    if names_nothing(transfer.reference) {
         return;
     }
     let slots = transfer.lane().first()..transfer.sequence;
