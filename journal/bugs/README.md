@@ -1030,7 +1030,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5215](Z5215-one-gateway-stalls-a-keyring.md) | 3 | One hostile gateway holds a keyring's payments up for over 20 s | Open |
 | [Z5004](Z5004-a-dead-gateway-stalls-a-beaten-run.md) | 3 | Beside a dead gateway, payouts stop for 30 s once another copy of the key takes a slot | Open |
 | [Z5006](Z5006-a-hung-gateway-costs-five-seconds.md) | 3 | One hung gateway costs each payment 4 to 6 s, if the account is on two devices | Open |
-| [Z5007](Z5007-a-dead-indexer-holds-up-a-keyring.md) | 3 | One dead indexer holds up a restored keyring for over 30 s | Open |
+| [Z5007](Z5007-a-dead-indexer-holds-up-a-keyring.md) | 3 | One dead indexer holds up a restored keyring for over 30 s | Fixed |
 | [Z7021](Z7021-a-failed-hsm-keeps-the-lead.md) | 2 | A shop's instance whose HSM has failed keeps the lead, so no payout goes | Open |
 | [Z7044](Z7044-a-restore-across-an-upgrade-stops-the-shop.md) | 2 | If books from before an upgrade are restored under a running shop, it refuses everything until it is restarted | Open |
 | [Z7045](Z7045-ready-while-it-refuses-every-write.md) | 3 | A shop's `/ready` can be 200 while it refuses every write | Open |

@@ -84,9 +84,9 @@ impl Exchange {
     }
 
     /// A stream from `indexers`, which it has read past a deposit to account 1, which was not yet open.
-    async fn opened_late(&self, folder: &str, indexers: &[String]) -> (Keyring, Deposits) {
-        let client = self.net.client().with_indexers(indexers).unwrap();
-        let keyring = self.open_with(folder, client, 1).await;
+    async fn opened_late(&self, client: Client, indexers: &[String]) -> (Keyring, Deposits) {
+        let client = client.with_indexers(indexers).unwrap();
+        let keyring = self.open_with("keyring", client, 1).await;
         let mut deposits = keyring.deposits(None).await.unwrap();
         self.fund(1..2).await;
         self.fund(0..1).await;
@@ -473,7 +473,21 @@ async fn an_indexer_that_denies_an_account_hides_no_deposit() {
         it.denying_indexer().await,
         it.net.folder.peers.indexers[0].clone(),
     ];
-    let (_keyring, mut deposits) = it.opened_late("keyring", &indexers).await;
+    let (_keyring, mut deposits) = it.opened_late(it.net.client(), &indexers).await;
+    assert_eq!(take(&mut deposits, 1).await.0[0].account, 1);
+}
+
+/// Bug Z5007.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_indexer_that_hangs_holds_up_no_deposit() {
+    let it = Exchange::start();
+    let hung = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let indexers = [
+        format!("http://{}", hung.local_addr().unwrap()),
+        it.net.folder.peers.indexers[0].clone(),
+    ];
+    let patient = it.net.client().with_timeout(10 * PATIENCE);
+    let (_keyring, mut deposits) = it.opened_late(patient, &indexers).await;
     assert_eq!(take(&mut deposits, 1).await.0[0].account, 1);
 }
 
@@ -482,7 +496,7 @@ async fn an_indexer_that_denies_an_account_hides_no_deposit() {
 async fn a_deposit_that_is_hidden_from_a_busy_account_is_reported() {
     let it = Exchange::start();
     let (keyring, mut deposits) = it
-        .opened_late("keyring", &[it.denying_indexer().await])
+        .opened_late(it.net.client(), &[it.denying_indexer().await])
         .await;
     let faucet = Wallet::open(&it.net.path("localnet/wallets/faucet"), it.client()).unwrap();
     let larger = Payment {
