@@ -2205,3 +2205,4 @@ These come with "Let no signer pay twice, or share a transfer between ids". Anot
 | `holders_thaw_a_contest_…` | It needs a holder to sign a rival, and got one through Z5209. Its copy now loses its id, as on another machine |
 | The open bug F26 | Its rival after a reboot is now a control that must be refused. It shows the bug with the state folder gone too |
 | The dashboard's `a second payer's money is an excess…` | It paid one reference twice through Z5213, and now asks for that with an id. No assertion changed |
+| The explorer's `…a receipt that was altered` | It waits for the first screen before it types, as its neighbours do. That screen takes the focus, and now comes later (KN5). No assertion changed |

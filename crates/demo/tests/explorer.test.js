@@ -94,6 +94,8 @@ test("a payment that validators have pruned", { timeout: 600_000 }, async (t) =>
       json.inclusion.transfer.amount = "72500";
       await route.fulfill({ json });
     });
+    // The first screen takes the focus when it comes.
+    await page.getByRole("heading", { name: "Latest payments" }).waitFor();
     await search(page, `${alice}/${paid.inclusion.transfer.sequence}`);
     await page.getByText("This does not verify").waitFor();
     assert.equal(await page.getByText("725.00").count(), 0);
