@@ -1032,7 +1032,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5006](Z5006-a-hung-gateway-costs-five-seconds.md) | 3 | One hung gateway costs each payment 4 to 6 s, if the account is on two devices | Open |
 | [Z5007](Z5007-a-dead-indexer-holds-up-a-keyring.md) | 3 | One dead indexer holds up a restored keyring for over 30 s | Fixed |
 | [Z7021](Z7021-a-failed-hsm-keeps-the-lead.md) | 2 | A shop's instance whose HSM has failed keeps the lead, so no payout goes | Open |
-| [Z7044](Z7044-a-restore-across-an-upgrade-stops-the-shop.md) | 2 | If books from before an upgrade are restored under a running shop, it refuses everything until it is restarted | Open |
 | [Z7045](Z7045-ready-while-it-refuses-every-write.md) | 3 | A shop's `/ready` can be 200 while it refuses every write | Open |
 | [Z7046](Z7046-an-archive-misses-receipts-in-silence.md) | 3 | An archive that has missed receipts does not say so | Open |
 | [Z7048](Z7048-two-users-cannot-share-a-vault.md) | 3 | Validators that run as different users cannot share a vault's folder, and one fills up | Open |
@@ -1094,3 +1093,5 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7024](Z7024-two-drafts-are-one-payment.md) | 1 | Two drafts are called paid for one transfer | Fixed |
 | [Z7023](Z7023-unsigned-and-then-paid.md) | 1 | A keyring pays what it called unsigned, after a failed sync | Fixed |
 | [Z7022](Z7022-sent-before-it-is-synced.md) | 3 | A transfer is sent that is not synced, and a power cut then frees its slot | Fixed |
+| [Z7161](Z7161-a-claim-or-a-word-changes-an-ended-statement.md) | 1 | A repeated request, or the end of a doubt, changes an ended statement | Fixed |
+| [Z7044](Z7044-a-restore-across-an-upgrade-stops-the-shop.md) | 2 | A restore across an upgrade stops the shop | Fixed |

@@ -9,6 +9,7 @@
 **The cause.** Crediting looked at the payment's own sums, which leave out refunds that are known only from the ledger.
 
 **The fix.** A yes or a release waits until the books hold every transfer that a quorum shows, and counts those refunds. Such a deposit becomes `refunded`.
+The settings may be lost too. So books that have had a screen make deposits wait after a loss, even with none.
 
 **What it cost.** After a start or a restore, screened deposits wait for one quorum read, and for any receipts that the books lack.
 

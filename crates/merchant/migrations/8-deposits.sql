@@ -7,11 +7,16 @@ ALTER TABLE instances RENAME COLUMN logged TO logged_below;
 ALTER TABLE totals ADD COLUMN credits BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE totals ADD COLUMN withheld TEXT NOT NULL DEFAULT '0';
 ALTER TABLE totals ADD COLUMN screened_since BIGINT;
+ALTER TABLE totals ADD COLUMN unscreened_since BIGINT;
 
 -- No yes was recorded, so every other payout that is not yet signed is put to the screen again.
 ALTER TABLE payouts ADD COLUMN screening TEXT;
 UPDATE payouts SET screening = 'waiting' WHERE confirmed_at IS NULL AND status = 'unsigned' AND problem LIKE 'the screen%';
 UPDATE payouts SET screening = 'refused' WHERE confirmed_at IS NULL AND problem = 'refused';
+
+ALTER TABLE payouts ADD COLUMN earlier_lines TEXT NOT NULL DEFAULT '[]';
+ALTER TABLE payouts ADD COLUMN corrected_at BIGINT;
+CREATE INDEX corrected_payouts ON payouts (id) WHERE corrected_at IS NOT NULL;
 
 ALTER TABLE payments ADD COLUMN first_number BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE payments ADD COLUMN line_number BIGINT NOT NULL DEFAULT 0;

@@ -216,6 +216,9 @@ impl Merchant {
         tasks.spawn(keep("heartbeat", self.clone(), treasury::heartbeat));
         let watch = |merchant: Arc<Self>| async move { merchant.books.watch().await };
         tasks.spawn(keep("watch", self.clone(), watch));
+        let upgrade =
+            |it: Arc<Self>| async move { it.books.stay_current(it.client.network()).await };
+        tasks.spawn(keep("upgrading", self.clone(), upgrade));
         tasks.spawn(keep("webhooks", self.clone(), webhooks::deliver));
 
         let server = http::server(listener, &self.config);

@@ -20,7 +20,7 @@
 
 use crate::{
     Error,
-    records::{Amount, Metadata, Screening},
+    records::{Amount, EarlierLine, Metadata, Screening},
 };
 use lantern_protocol::{Address, Digest, Millis, Reference, Transfer, decimal};
 use serde::{Deserialize, Serialize};
@@ -144,6 +144,11 @@ pub struct Payout {
     pub vouched_as: Option<Vouched>,
     /// The name of the API key that said so.
     pub vouched_by: Option<String>,
+    /// The lines that statements gave its money first, oldest first, if it was discovered or written off.
+    #[serde(default)]
+    pub earlier_lines: Vec<EarlierLine>,
+    /// When the last of those was reversed.
+    pub corrected_at: Option<u64>,
     /// Its place in lists: a record that is stored later has a higher one. It is 0 for those from before version 6 of the books.
     #[serde(default)]
     pub position: u64,
@@ -184,6 +189,8 @@ impl Payout {
             written_off_at: None,
             vouched_as: None,
             vouched_by: None,
+            earlier_lines: Vec::new(),
+            corrected_at: None,
             // Saving it lowers this to the position of that write.
             position: u64::MAX,
         }
@@ -349,7 +356,11 @@ impl Payout {
 
     /// A copy that is known to have been asked for by `request`, which the books had forgotten.
     pub(crate) fn claimed_by(&self, request: &Self) -> Self {
+        // A send log may have the claim itself.
+        let listed = std::cmp::max_by_key(request, self, |it| it.earlier_lines.len());
         Self {
+            earlier_lines: listed.earlier_lines.clone(),
+            corrected_at: listed.corrected_at,
             kind: request.kind,
             customer: request.customer.clone(),
             metadata: request.metadata.clone(),

@@ -1,6 +1,6 @@
 //! What the books hold beside invoices and payouts. Each record has one form: its row, and its JSON in the API.
 
-use crate::Error;
+use crate::{Error, PayoutKind};
 use lantern_protocol::{Address, Digest, Reference, Slot, decimal};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -86,6 +86,17 @@ pub enum PaymentKind {
     Refill,
     /// The account paid it to itself.
     Upkeep,
+}
+
+/// How statements listed a payout's money, before the books knew better.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EarlierLine {
+    /// That line's id.
+    pub id: Reference,
+    /// Its type.
+    pub kind: PayoutKind,
+    /// When it was reversed.
+    pub until: u64,
 }
 
 /// A certified transfer to the merchant.
@@ -343,6 +354,8 @@ pub struct Totals {
     pub withheld: u128,
     /// Since when each instance that has started has had a screen.
     pub screened_since: Option<u64>,
+    /// When a screen was last removed.
+    pub unscreened_since: Option<u64>,
 }
 
 impl Totals {

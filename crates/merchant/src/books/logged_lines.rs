@@ -86,13 +86,7 @@ impl PayoutWrite<'_> {
             let parts = Vec::from_iter(self.changed().filter(is_part).cloned());
             for part in &parts {
                 line.amount = line.amount.saturating_sub(part.amount);
-                self.save(
-                    Some(part),
-                    Payout {
-                        confirmed_at: line.confirmed_at,
-                        ..part.clone()
-                    },
-                );
+                self.save(Some(part), self.replacing(line, part.clone()));
             }
             if !parts.is_empty() {
                 self.inner.entry.payouts.push(line.clone());

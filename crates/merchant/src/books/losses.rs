@@ -36,7 +36,7 @@ pub struct Loss {
     /// Whether it, or any before it, was certain.
     is_certain: bool,
     /// Whether the books have since been proved to hold every payment.
-    is_reconciled: bool,
+    pub(super) is_reconciled: bool,
     /// Whether signing has been halted ever since. The treasury's reason cannot tell, since a later one replaces it.
     #[serde(default)]
     is_halted: bool,

@@ -13,6 +13,8 @@ use std::sync::MutexGuard;
 #[derive(Clone, Default)]
 pub(super) struct Memory {
     lineage: String,
+    /// The lineage under which they were last found to have this version (`upgrading.rs`).
+    pub migrated_under: String,
     writes: u64,
     /// The highest number that a payment or an event may have had.
     pub number: u64,

@@ -3,7 +3,7 @@
 //! **[`PayoutWrite::divert_unscreened`] stands before every signature.** A payout that waits is `unsigned` with a problem.
 //! One that is refused is called off, so the refusal is as final as any cancellation.
 
-use super::{Books, Write, payout_write::PayoutWrite, sql, twins::discovered_like};
+use super::{Books, Loss, Write, payout_write::PayoutWrite, sql, twins::discovered_like};
 use crate::{
     Error, Payout, PayoutKind, PayoutStatus,
     records::{DepositStatus, Payment, Screening},
@@ -111,10 +111,23 @@ impl Write<'_> {
         self.books.config.screen.is_some() || self.totals.screened_since.is_some()
     }
 
+    /// Whether a new deposit must wait. Once a screen has gone, books that have gone back may meet one that it held, and
+    /// that was refunded.
+    pub(super) async fn makes_deposits_wait(&mut self) -> Result<bool, Error> {
+        if self.is_screened() || self.totals.unscreened_since.is_none() {
+            return Ok(self.is_screened());
+        }
+        let loss = Loss::read(&mut self.db).await?;
+        Ok(loss.is_some_and(|it| !it.is_reconciled) || !self.knows_every_refund().await?)
+    }
+
     /// Notes whether this instance, which is starting, has a screen.
     pub(super) fn note_screen(&mut self) {
-        let since = self.totals.screened_since.unwrap_or(self.now);
-        self.totals.screened_since = self.books.config.screen.as_ref().map(|_| since);
+        if self.books.config.screen.is_some() {
+            self.totals.screened_since.get_or_insert(self.now);
+        } else if self.totals.screened_since.take().is_some() {
+            self.totals.unscreened_since = Some(self.now);
+        }
     }
 }
 

@@ -86,10 +86,11 @@ impl PayoutWrite<'_> {
                     ));
                 }
                 // It takes the line's date, so that no period's total changes.
-                Payout {
+                let paid = Payout {
                     confirmed_at: payout.written_off_at,
                     ..vouched.moved_to(PayoutStatus::Confirmed)
-                }
+                };
+                self.taken_from(lines, slot, paid)
             }
             Vouched::Unpaid => Payout {
                 resolved_below: Some(slot + 1),
@@ -126,7 +127,7 @@ impl PayoutWrite<'_> {
                     made_at: Some(issued),
                     ..payout.moved_to(PayoutStatus::Confirmed)
                 };
-                self.save(Some(&payout), after);
+                self.save(Some(&payout), self.taken_from(&lines, slot, after));
                 proved.push(slot);
             }
         }

@@ -1,16 +1,17 @@
 //! The statement: every payment and confirmed payout of a period, in order of time, as CSV. It is streamed a page at a
 //! time, and a failure breaks the connection, so a short statement never looks whole.
 
+mod lines;
 mod opening;
 mod period;
 
 use super::{Key, Options, Service};
 use crate::{
-    Error, Invoice, Merchant, Payout, PayoutKind, Scope,
+    Error, Invoice, Merchant, Payout, Scope,
     books::PAGE,
     dates::{check_period, parse_offset, parse_time},
     now,
-    records::{Payment, PaymentKind},
+    records::Payment,
     timestamp,
 };
 use axum::{
@@ -22,7 +23,8 @@ use axum::{
 use futures_util::{StreamExt as _, stream};
 use jiff::{Timestamp, tz::Offset};
 use lantern_client::format_amount;
-use lantern_protocol::{Address, Millis, Reference};
+use lantern_protocol::Millis;
+use lines::{Corrected, Line};
 use opening::Opening;
 use period::prepare;
 use serde::Deserialize;
@@ -102,6 +104,7 @@ struct Statement {
     payments: Side<u64>,
     credits: Side<u64>,
     payouts: Side<String>,
+    corrected: Corrected,
     adjustments: VecDeque<Line>,
     /// The sum of the lines so far.
     balance: i128,
@@ -126,17 +129,6 @@ impl<K: Default> Side<K> {
     fn wanted(&mut self) -> Option<(Millis, K)> {
         self.after.take_if(|_| self.read.len() < PAGE)
     }
-}
-
-#[derive(Default)]
-struct Line {
-    time: Option<Millis>,
-    kind: &'static str,
-    id: String,
-    invoice: Option<Reference>,
-    counterparty: Option<Address>,
-    amount: i128,
-    customer: Option<String>,
 }
 
 /// The statement
@@ -196,7 +188,13 @@ pub async fn respond(
     let opening = write(&merchant, offset, Vec::from_iter(opening)).await?;
     let head = [HEADER.as_bytes(), &opening].concat();
 
+    let corrections = merchant.books.count_corrected().await?;
+    let corrected = match dated {
+        Dated::Made => Corrected::default(),
+        Dated::Recorded => Corrected::read(&merchant.books, from, until).await?,
+    };
     let statement = Statement {
+        corrected,
         merchant,
         until,
         offset,
@@ -214,9 +212,10 @@ pub async fn respond(
             return Ok(None);
         };
         let (page, has_more) = statement.page().await?;
-        // Pages from before a restore and from after it do not add up.
+        // Pages from before a restore or a correction, and from after it, do not add up.
         statement.merchant.caught_up(false).await?;
-        if statement.merchant.books.check_ins() != check_ins {
+        let books = &statement.merchant.books;
+        if books.check_ins() != check_ins || books.count_corrected().await? != corrections {
             return Err(Error::CatchingUp);
         }
         Ok(Some((page, has_more.then_some(statement))))
@@ -283,8 +282,12 @@ impl Statement {
             }
         }
         if let Some((time, id)) = self.payouts.wanted() {
+            let listed = match dated {
+                Dated::Made => "confirmed_at IS NOT NULL",
+                Dated::Recorded => "confirmed_at IS NOT NULL AND corrected_at IS NULL",
+            };
             let clause = format!(
-                "WHERE confirmed_at IS NOT NULL AND {paid_out} >= $1 AND ({paid_out}, id) > ($1, $2) \
+                "WHERE {listed} AND {paid_out} >= $1 AND ({paid_out}, id) > ($1, $2) \
                  AND {paid_out} < $3 ORDER BY {paid_out}, id LIMIT {PAGE}"
             );
             let values = [json!(time), json!(id), json!(self.until)];
@@ -300,11 +303,24 @@ impl Statement {
 
     /// The earliest line in hand. Money comes in before it goes out.
     fn next_line(&mut self) -> Option<Line> {
+        let (payouts, first) = (&mut self.payouts.read, &mut self.corrected.first);
+        let place = |lines: &VecDeque<Line>| lines.front().map(|it| (it.time, it.id.clone()));
+        let going_out = match (place(first), place(payouts)) {
+            (None, _) => payouts,
+            (Some(one), Some(other)) if one > other => payouts,
+            // What has been taken out of a write-off still counts in its line.
+            (one, other) if one == other => {
+                payouts[0].amount += first.pop_front()?.amount;
+                payouts
+            }
+            _ => first,
+        };
         let sides = [
             &mut self.payments.read,
             &mut self.credits.read,
             &mut self.adjustments,
-            &mut self.payouts.read,
+            going_out,
+            &mut self.corrected.later,
         ];
         let waiting = sides.into_iter().filter(|lines| !lines.is_empty());
         waiting.min_by_key(|lines| lines[0].time)?.pop_front()
@@ -371,63 +387,5 @@ fn inert(text: &str) -> String {
         format!("'{text}")
     } else {
         text.into()
-    }
-}
-
-impl Line {
-    fn of_balance(kind: &'static str, time: Option<Millis>, amount: i128) -> Self {
-        Self {
-            time,
-            kind,
-            amount,
-            ..Self::default()
-        }
-    }
-
-    fn of_adjustment((time, amount): (Millis, i128)) -> Self {
-        Self::of_balance("adjustment", Some(time), amount)
-    }
-
-    fn of_payment(payment: Payment, dated: Dated) -> Self {
-        let kind = match dated {
-            Dated::Made => payment.kind(),
-            Dated::Recorded => payment.recorded_as,
-        };
-        Self {
-            time: Some(dated.payment(&payment)),
-            kind: kind.into(),
-            id: payment.id,
-            invoice: payment.invoice,
-            counterparty: Some(payment.sender),
-            amount: payment.amount.into(),
-            customer: payment.customer.filter(|_| kind == PaymentKind::Deposit),
-        }
-    }
-
-    /// The two lines that make a deposit of what was recorded as something else. The first line never changes.
-    fn of_credit(deposit: Payment) -> [Self; 2] {
-        let time = deposit.credited_at;
-        let first = Self::of_payment(deposit.clone(), Dated::Recorded);
-        let (amount, credited) = (-first.amount, Self::of_payment(deposit, Dated::Made));
-        [
-            Self {
-                time,
-                amount,
-                ..first
-            },
-            Self { time, ..credited },
-        ]
-    }
-
-    fn of_payout(payout: Payout, dated: Dated) -> Self {
-        Self {
-            time: dated.payout(&payout),
-            kind: payout.kind.into(),
-            id: payout.id.to_string(),
-            invoice: payout.invoice,
-            counterparty: (payout.kind != PayoutKind::WrittenOff).then_some(payout.recipient),
-            amount: -i128::from(payout.amount),
-            customer: payout.customer,
-        }
     }
 }

@@ -194,6 +194,28 @@ async fn a_deposit_that_went_back_before_a_loss_is_never_credited() {
     assert_eq!(shop.get("/v1/account").await["withheld"], "0");
 }
 
+/// Z5806, if the settings were lost too.
+#[tokio::test]
+async fn nor_is_it_credited_once_the_screen_has_gone() {
+    let (mut shop, screen) = Shop::screened(1_000, &[(666, Refuse)]).await;
+    shop.link_of("ada").await;
+    let backup = shop.back_up().await;
+    let [refunded, allowed] = [shop.deposit(666).await, shop.deposit(100).await];
+    shop.assert_told(&refunded, &[HELD]).await;
+    screen.say(666, Allow);
+    let refund = path_of(&shop.ask_refund(&refunded, 666).await);
+    shop.once(&refund, "status", "confirmed").await;
+
+    shop.config.screen = None;
+    shop.lose_all_since(backup).await;
+    shop.assert_told(&allowed, &[RECEIVED]).await;
+    assert_eq!(
+        shop.once(&refunded, "amount", "666").await["customer"],
+        Value::Null
+    );
+    shop.once(&refunded, "deposit_status", "refunded").await;
+}
+
 /// Z5809.
 #[tokio::test]
 async fn the_deposits_of_a_link_that_was_lost_are_put_to_the_screen_again() {

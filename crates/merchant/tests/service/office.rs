@@ -384,7 +384,7 @@ async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
         "CREATE TABLE old_totals AS SELECT * FROM totals;
          ALTER TABLE old_totals DROP COLUMN writes; ALTER TABLE old_totals DROP COLUMN era;
          ALTER TABLE old_totals DROP COLUMN credits; ALTER TABLE old_totals DROP COLUMN withheld;
-         ALTER TABLE old_totals DROP COLUMN screened_since;
+         ALTER TABLE old_totals DROP COLUMN screened_since; ALTER TABLE old_totals DROP COLUMN unscreened_since;
          CREATE TABLE old_payments AS SELECT id, number, sender, amount, refunded, refunding, reference, invoice,
              created_at FROM payments;
          CREATE TABLE old_refunds AS SELECT id, status, problem, sequence, payment, invoice, recipient, amount,

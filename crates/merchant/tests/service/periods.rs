@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use std::time::Duration;
 
 impl Shop {
-    async fn statement_until(&self, time: u64, dated: &str) -> String {
+    pub async fn statement_until(&self, time: u64, dated: &str) -> String {
         let until = jiff::Timestamp::from_millisecond(time as i64).unwrap();
         self.text(&format!(
             "/v1/statement.csv?balances=true&dated={dated}&until={until}"

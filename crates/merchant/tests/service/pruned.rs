@@ -74,7 +74,7 @@ async fn assert_in_doubt(shop: &Shop, path: &str) {
     assert!(shop.text("/health").await.contains("in_doubt"));
 }
 
-async fn with_an_approver() -> (Shop, String) {
+pub async fn with_an_approver() -> (Shop, String) {
     let mut shop = Shop::funded(1_000).await;
     let approver = shop.add_key("finance", &[Scope::Approve]).await;
     (shop, approver)

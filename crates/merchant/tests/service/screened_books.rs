@@ -6,11 +6,12 @@
 use crate::{
     gateway::{key, now},
     screen::{Screen, Word::*},
-    shop::{NO_REFERENCE, Shop, eventually},
+    shop::{BACK_TO_VERSION_5, NO_REFERENCE, Shop, TABLES, eventually},
 };
 use lantern_client::KeyFile;
 use lantern_merchant::{Cold, records::Amount};
 use serde_json::{Value, json};
+use sqlx::{AssertSqlSafe, Connection as _, Executor as _, PgConnection};
 use std::{fs, path::Path};
 
 /// A shop with those books, or with only their send log. Its screen gives no answer about what waited.
@@ -132,4 +133,38 @@ async fn the_books_of_release_0_3_0_keep_their_story() {
 #[tokio::test]
 async fn its_send_log_brings_the_same_story_back_to_empty_books() {
     assert_keep_their_story(false).await;
+}
+
+/// Z7044. Only PostgreSQL can be restored while the service runs.
+#[tokio::test]
+async fn older_books_that_are_restored_under_running_instances_are_migrated() {
+    let mut shop = Shop::funded(1_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let first = shop.config.public_url.clone();
+    shop.start_as("b").await;
+    let invoice = shop
+        .insist("/v1/invoices", "old", json!({"amount": "5"}))
+        .await;
+    let tables = Vec::from_iter(TABLES.split_whitespace()).join(", ");
+    let restore = format!("LOCK {tables}; {BACK_TO_VERSION_5}; UPDATE birthmark SET id = 1");
+    // It may lose a deadlock.
+    eventually(async || {
+        let mut db = PgConnection::connect(&shop.config.database).await.ok()?;
+        db.execute(AssertSqlSafe(restore.clone())).await.ok()
+    })
+    .await;
+
+    for url in [shop.config.public_url.clone(), first] {
+        shop.config.public_url.clone_from(&url);
+        shop.invoice_once(invoice["id"].as_str().unwrap(), "amount", "5")
+            .await;
+        let open = async || {
+            shop.post("/v1/invoices", &url, json!({"amount": "6"}))
+                .await
+        };
+        eventually(async || (open().await["amount"] == "6").then_some(())).await;
+    }
+    shop.paid("after", 100).await;
 }
