@@ -25,14 +25,18 @@ export function fundsAfter({ amount, credited, paid }: Balance, payment: bigint)
   return { amount: `${amount - payment}`, credited: `${credited}`, paid: `${paid + payment}` };
 }
 
+/** Whether this wallet made the payment that is confirmed in the slot `sequence`. */
+export async function isOwn(outbox: Outbox, sequence: number): Promise<boolean> {
+  const [claim, receipt] = await Promise.all([outbox.claimAt(sequence), outbox.receipt(sequence)]);
+  return !!claim?.madeAt && !!receipt && isSame(receipt.inclusion.transfer, claim.transfer);
+}
+
 /** The last claim, if this wallet made each of the latest, all are confirmed, and nothing later is known to be signed. */
 export async function lastIfAlone(outbox: Outbox): Promise<Claim | undefined> {
   const last = (await outbox.claims()).at(-1)?.sequence;
   if (last === undefined) return undefined;
-  for (let sequence = last; sequence >= 0 && sequence > last - LATEST; sequence--) {
-    const [claim, receipt] = await Promise.all([outbox.claimAt(sequence), outbox.receipt(sequence)]);
-    if (!claim?.madeAt || !receipt || !isSame(receipt.inclusion.transfer, claim.transfer)) return undefined;
-  }
+  for (let sequence = last; sequence >= 0 && sequence > last - LATEST; sequence--)
+    if (!(await isOwn(outbox, sequence))) return undefined;
   const isLatest = (await outbox.known()).all().every(({ sequence }) => sequence <= last);
   return isLatest ? outbox.claimAt(last) : undefined;
 }

@@ -88,8 +88,8 @@ function send(
 type Decode<T> = (bytes: Uint8Array) => T;
 
 async function answerOf<T>(response: Response, decode?: Decode<T>): Promise<T> {
-  if (decode && response.status === 200 && response.headers.get("content-type") === BINARY)
-    return decode(await bytesOf(response));
+  const mediaType = response.headers.get("content-type")?.split(";")[0]?.trim().toLowerCase();
+  if (decode && response.status === 200 && mediaType === BINARY) return decode(await bytesOf(response));
 
   if (response.status === 426) throw new KeysChanged("validators' keys have changed");
 

@@ -13,6 +13,7 @@ import { MAY_BE_HELD, Payments } from "./paid.ts";
 import type { Balance } from "./read.ts";
 import type { Statement } from "./statement.ts";
 import { isSame, type Transfer } from "./transfer.ts";
+import { turn, type Books, type Turn } from "./turn.ts";
 import type { View } from "./view.ts";
 import type { Shop } from "./wanted.ts";
 
@@ -74,11 +75,13 @@ export class Offline {
       if (earlier) return this.#handOver(earlier, shop);
       if (Date.now() >= expires * 1000) throw new LanternError("expired");
 
-      const slot = this.#slotFor(BigInt(order.amount), notPaidBefore);
-      await Promise.allSettled([slot]);
-      // Another call may just have signed this very order, which bars that slot, or paid it in the slot before.
-      if (await this.#earlier(order)) continue;
-      const transfer = { ...order, sequence: await slot };
+      const books = await this.#books(order);
+      const step = turn(order, books, notPaidBefore);
+      if (step === "made") continue;
+      if (step !== "sign") throw refusalAt(step);
+      // Only a read could show that the recipient's account is open.
+      if (BigInt(order.amount) < this.#reserve) throw new LanternError("unopened");
+      const transfer = { ...order, sequence: books.next };
       const till = { unaskedUntil: 0, ...(expires < Infinity && { expires }), ...(shop && { shop }) };
       if (await this.#outbox.claim(transfer, { madeAt: Date.now(), till: { ...till, again: false } }))
         return transfer;
@@ -100,8 +103,8 @@ export class Offline {
     return live?.transfer;
   }
 
-  /** The next slot, if every earlier one is known to have settled, and the account can pay `amount` in it. */
-  async #slotFor(amount: bigint, notPaidBefore: boolean): Promise<number> {
+  /** What the last read that was kept, and the receipts since, show. */
+  async #books(order: Order): Promise<Books> {
     const latest = (await this.#store.list(this.#folder)).sort().at(-1);
     if (!latest) throw new LanternError("unreachable", { message: UNREAD });
     const kept = (await this.#store.read(this.#folder, latest)) as Kept;
@@ -111,19 +114,31 @@ export class Offline {
     for (; receipts.has(next); next++) funds -= BigInt(receipts.get(next)!.inclusion.transfer.amount);
 
     const signed = [...(await this.#outbox.claims()), ...(await this.#outbox.known()).all()];
-    if ([...signed.map(({ sequence }) => sequence), ...receipts.keys()].some((it) => it >= next))
-      throw new LanternError("blocked", { message: ONE_AT_A_TIME });
     const hasAllBefore = (end: number) => {
       const first = firstOf(laneOf(end));
       return [...receipts.keys()].filter((it) => first <= it && it < end).length === end - first;
     };
     const { closed = [] } = kept;
-    const hasAll = closed.length >= laneOf(next) && [...closed, next].every(hasAllBefore);
-    if (!notPaidBefore && kept.holds) throw new LanternError("unsure", { message: MAY_BE_HELD });
-    if (!notPaidBefore && !hasAll) throw new LanternError("unsure");
-    if (amount + this.#reserve > funds) throw new LanternError("insufficient_funds");
-    // Only a read could show that the recipient's account is open.
-    if (amount < this.#reserve) throw new LanternError("unopened");
-    return next;
+    return {
+      next,
+      spare: funds - this.#reserve,
+      isTaken: [...signed.map(({ sequence }) => sequence), ...receipts.keys()].some((it) => it >= next),
+      isWhole: closed.length >= laneOf(next) && [...closed, next].every(hasAllBefore),
+      mayHide: kept.holds,
+      isCalledOff: false,
+      // There is nobody to ask. A read is kept only once its contest has been seen to.
+      isUndecided: false,
+      isAlone: true,
+      // This comes last. Another call may just have signed this very order, which bars that slot, or paid it in the slot before.
+      isMade: (await this.#earlier(order)) !== undefined,
+    };
   }
+}
+
+function refusalAt(step: Turn): LanternError {
+  if (step === "unfunded") return new LanternError("insufficient_funds");
+  if (step === "may_be_held") return new LanternError("unsure", { message: MAY_BE_HELD });
+  return step === "recall"
+    ? new LanternError("unsure")
+    : new LanternError("blocked", { message: ONE_AT_A_TIME });
 }

@@ -5,13 +5,14 @@
 // is no lock, so none can go stale.
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Funds } from "./alone.ts";
-import { list, type Hex } from "./bytes.ts";
+import type { Hex } from "./bytes.ts";
+import { upkeepOf } from "./lane.ts";
 import type { Receipt } from "./receipt.ts";
 import { Known, type Till } from "./rules.ts";
 import type { Unwanted } from "./shop.ts";
-import { isSame, transferBytes, type SignedTransfer, type Transfer } from "./transfer.ts";
+import { isSame, transferId, type SignedTransfer, type Transfer } from "./transfer.ts";
 import type { Shop } from "./wanted.ts";
 
 /** The `unaskedUntil` of a payment that is not at a till, which any call may send. */
@@ -69,6 +70,9 @@ class Folder<T> {
   }
 }
 
+type Upkeep = Transfer & { signature?: Hex };
+
+const toTransfer = ({ signature, ...transfer }: Upkeep): Transfer => transfer;
 const toClaim = ({ madeAt, till, ...transfer }: Transfer & Terms): Claim => ({ transfer, madeAt, till });
 
 export class Outbox {
@@ -80,8 +84,8 @@ export class Outbox {
   readonly #shownUnsigned: Folder<Transfer[]>;
   /** The signatures of claims that were made without one, by sequence. */
   readonly #signatures: Folder<Hex>;
-  /** This wallet's openings, refunds and call-offs, by sequence. */
-  readonly #upkeep: Folder<Transfer>;
+  /** This wallet's openings, refunds and call-offs, by sequence and then by try. */
+  readonly #upkeep: Folder<Upkeep>;
   /** The claims that the payer no longer wants paid, by sequence. */
   readonly #withdrawn: Folder<true>;
   /** The claims at a till whose call has failed, by sequence. */
@@ -186,44 +190,49 @@ export class Outbox {
 
   /** Keeps transfers that the network has shown, whose signatures have been checked. */
   async learn(shown: SignedTransfer[]): Promise<void> {
-    const known = await this.sendable();
-    const news = shown.filter(({ transfer }) => {
-      const isNew = !known.has(transfer);
-      known.add(transfer);
-      return isNew;
-    });
-    const name = () => bytesToHex(sha256(list(news, ({ transfer }) => transferBytes(transfer))));
-    if (news.length > 0) await this.#shown.create(name(), news);
+    // The signature counts, or a row with a false one would keep the true one out.
+    const spell = ({ transfer, signature }: SignedTransfer) => transferId(transfer) + signature;
+    const news = new Map(shown.map((it) => [spell(it), it]));
+    const signatures = new Set(shown.map(({ signature }) => signature));
+    for (const it of (await this.#shown.all()).flat())
+      if (signatures.has(it.signature)) news.delete(spell(it));
+    const name = () => bytesToHex(sha256(utf8ToBytes([...news.keys()].join())));
+    if (news.size > 0) await this.#shown.create(name(), [...news.values()]);
   }
 
-  async keepSignature({ transfer, signature }: SignedTransfer): Promise<void> {
-    await this.#signatures.create(transfer.sequence, signature);
+  async keepSignature(signed: SignedTransfer): Promise<void> {
+    const { transfer, signature } = signed;
+    const claim = await this.claimAt(transfer.sequence);
+    if (claim && isSame(claim.transfer, transfer))
+      await this.#signatures.create(transfer.sequence, signature);
+    else await this.learn([signed]);
   }
 
   /** What the store offers as the signature of `transfer`. None has been checked. */
   async signaturesOf(transfer: Transfer): Promise<Hex[]> {
     const { sequence } = transfer;
     const shown = (await this.#shown.all()).flat().filter((it) => isSame(it.transfer, transfer));
+    const upkeep = upkeepOf(transfer) ? (await this.#upkeep.all()).filter((it) => isSame(it, transfer)) : [];
     const own = [(await this.#claims.read(sequence))?.till?.signature, await this.#signatures.read(sequence)];
-    return [...shown.map(({ signature }) => signature), ...own.filter((it) => it !== undefined)];
+    return [...[...shown, ...upkeep].map(({ signature }) => signature), ...own].filter(
+      (it) => it !== undefined,
+    );
   }
 
-  /** Makes an opening, a refund or a call-off known, unless its slot has one. Returns the one that may be signed. */
-  async undertake(transfer: Transfer): Promise<Transfer> {
-    await this.#upkeep.create(transfer.sequence, transfer);
-    return (await this.#upkeep.read(transfer.sequence))!;
+  /** Stores an opening, a refund or a call-off as this `attempt` at its slot, unless there is one. Returns the one that stands. */
+  async undertake(upkeep: Upkeep, attempt: number): Promise<Transfer> {
+    const name = attempt === 0 ? upkeep.sequence : `${upkeep.sequence}-${attempt}`;
+    await this.#upkeep.create(name, upkeep);
+    return toTransfer((await this.#upkeep.read(name))!);
   }
 
+  /** All that the store says is signed, besides claims. No signature has been checked. */
   async known(): Promise<Known> {
-    const known = await this.sendable();
-    for (const transfer of (await this.#shownUnsigned.all()).flat()) known.add(transfer);
-    return known;
-  }
-
-  /** What is known, and has its signature or needs none. The network shows again whatever else it still holds. */
-  async sendable(): Promise<Known> {
-    const shown = (await this.#shown.all()).flat().map(({ transfer }) => transfer);
-    return new Known([...shown, ...(await this.#upkeep.all())]);
+    return new Known([
+      ...(await this.#shown.all()).flat().map(({ transfer }) => transfer),
+      ...(await this.#upkeep.all()).map(toTransfer),
+      ...(await this.#shownUnsigned.all()).flat(),
+    ]);
   }
 
   /** Keeps the receipt of a slot, whichever transfer won it. */

@@ -62,7 +62,7 @@ export class Sender {
       if (balance.next > (goal.through ?? Infinity)) return { balance };
 
       const claim = await this.#outbox.claimAt(balance.next);
-      const known = await this.#outbox.sendable();
+      const known = await this.#view.sendable();
       const wantsLane = laneOf(balance.next) === goal.above;
       const step = this.#rules.step(balance, known, {
         own: claim?.transfer,
@@ -144,7 +144,7 @@ export class Sender {
 
   /** Finishes what closed lanes can, and takes back what nothing can claim. Says whether anything settled. */
   async tidy(client: Client): Promise<boolean> {
-    const known = await this.#outbox.sendable();
+    const known = await this.#view.sendable();
     for (const row of this.#view.closed.values()) {
       const step = this.#rules.closed(row, known);
       if (step.kind === "spent" || step.kind === "held") {
@@ -155,7 +155,7 @@ export class Sender {
 
       const transfer =
         step.kind === "refund"
-          ? await this.#outbox.undertake(step.transfer)
+          ? await this.#key.undertake(step.transfer)
           : await this.#unlessGivenUp(step.transfer);
       if (!transfer) continue;
       // Payments must not wait long for this, and the next call tries again.
@@ -175,7 +175,7 @@ export class Sender {
   async #unlessGivenUp(transfer: Transfer): Promise<Transfer | undefined> {
     if (!(await this.#view.isBarred(transfer))) return transfer;
     const consents = await this.#outbox.isWithdrawn(transfer.sequence);
-    return consents ? this.#outbox.undertake(callOffOf(transfer)) : undefined;
+    return consents ? this.#key.undertake(callOffOf(transfer)) : undefined;
   }
 
   /** Sends an asked-for payment, and whatever must settle before it. With no receipt, its state has changed. */
@@ -188,7 +188,7 @@ export class Sender {
   ): Promise<Receipt | undefined> {
     const { sequence } = transfer;
     const claim = await this.#outbox.claimAt(sequence);
-    const known = await this.#outbox.sendable();
+    const known = await this.#view.sendable();
     if (asking.shop && claim && isSame(claim.transfer, transfer))
       await this.#outbox.addShop(claim, asking.shop);
     const isGivenUp = claim !== undefined && (await this.#view.isGivenUp(claim));
@@ -353,7 +353,7 @@ export class Sender {
       if (cause.code === "pending" && (await this.#isUnopposed(pushing, transfer))) throw cause;
       // Every gateway may refuse it long before the rules have had their wait.
       if (await watching) return undefined;
-      const isContested = (await this.#outbox.sendable()).at(transfer.sequence).length > 1;
+      const isContested = (await this.#view.sendable()).at(transfer.sequence).length > 1;
       if (!isContested && cause.code === "pending") throw cause;
       throw new LanternError("contested", { cause, message: THAWING });
     });
@@ -416,7 +416,7 @@ export class Sender {
     const step = PATIENCE_MS / 8;
     while (due - performance.now() > 2 * step && client.leftMs > 0) {
       await client.rest(step);
-      if (client.leftMs === 0 || (await this.#outbox.sendable()).at(sequence).length < 2) continue;
+      if (client.leftMs === 0 || (await this.#view.sendable()).at(sequence).length < 2) continue;
       const read = await client
         .timed(due - performance.now())
         .balance(sender)
@@ -432,14 +432,14 @@ export class Sender {
     const row = this.#view.top;
     if (!row) return undefined;
     const own = (await this.#outbox.claimAt(row.next))?.transfer;
-    return this.#rules.step(row, await this.#outbox.sendable(), { ...wish, own });
+    return this.#rules.step(row, await this.#view.sendable(), { ...wish, own });
   }
 
   /** Stores the opening that `step` calls for, or says why there can be none. */
   async #open({ network }: Client, step: Step): Promise<void> {
     const refuse = (why: string) =>
       new LanternError("contested", { message: `This account cannot pay for now. ${why}` });
-    if (step.kind === "open") await this.#outbox.undertake(step.transfer);
+    if (step.kind === "open") await this.#key.undertake(step.transfer);
     if (step.kind === "ask")
       throw refuse(
         "Two tries to thaw it have failed, so its key is in use elsewhere. Stop that, and then choose to thaw it again.",
@@ -454,14 +454,14 @@ export class Sender {
   async #callOff(client: Client, transfer: Transfer): Promise<boolean> {
     try {
       for (let waits = 0; ; waits++) {
-        const isShown = (await this.#outbox.sendable()).has(transfer);
+        const isShown = (await this.#view.sendable()).has(transfer);
         const [row] = await Promise.all([
           client.balance(transfer.sender),
           isShown || this.#view.look(client, transfer.sequence),
         ]);
         const consents = await this.#outbox.isWithdrawn(transfer.sequence);
-        const step = this.#rules.callOff(transfer, row, await this.#outbox.sendable(), waits, consents);
-        if (step.kind === "fill") await this.#outbox.undertake(step.transfer);
+        const step = this.#rules.callOff(transfer, row, await this.#view.sendable(), waits, consents);
+        if (step.kind === "fill") await this.#key.undertake(step.transfer);
         if (step.kind !== "wait") return step.kind !== "ask";
         await client.rest(PATIENCE_MS);
       }

@@ -1,13 +1,13 @@
 // What a wallet knows of its account: the latest quorum read, the closed lanes, and what became of each transfer.
 
 import type { Address } from "./address.ts";
-import { balanceAfter, lastIfAlone } from "./alone.ts";
+import { balanceAfter, isOwn, lastIfAlone } from "./alone.ts";
 import type { Client } from "./client.ts";
 import { firstOf, laneOf, upkeepOf, type Row } from "./lane.ts";
 import type { Claim, Outbox } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
-import { PATIENCE_MS, sending, type Rules } from "./rules.ts";
+import { Known, PATIENCE_MS, sending, type Rules } from "./rules.ts";
 import type { Unwanted } from "./shop.ts";
 import type { Signatures } from "./signatures.ts";
 import type { Statement } from "./statement.ts";
@@ -58,6 +58,8 @@ export class View {
   top: Row | undefined;
   /** The rows below the highest, by lane. */
   readonly closed = new Map<number, Row>();
+  /** The slot from which the gateways were last asked for locks. Each look makes a new object. */
+  looked: { from: number } | undefined;
   readonly #address: Address;
   readonly #rules: Rules;
   readonly #outbox: Outbox;
@@ -76,7 +78,7 @@ export class View {
     this.#statement = statement;
   }
 
-  /** A quorum read. If the key has been used elsewhere, it first takes in what was signed there. */
+  /** A quorum read. If the key has been used elsewhere, or may be contested, it first takes in what was signed there. */
   async read(client: Client): Promise<Balance> {
     const last = this.next === undefined && (await lastIfAlone(this.#outbox));
     if (last) this.next ??= last.transfer.sequence + 1;
@@ -85,7 +87,10 @@ export class View {
       this.#ahead = undefined;
       const { next, held } = balance;
       this.top = balance;
-      if (next === this.next && held === this.#held && this.closed.size === laneOf(next)) return balance;
+      if (next === this.next && held === this.#held && this.closed.size === laneOf(next)) {
+        if (balance.undecided) await this.look(client, next);
+        return balance;
+      }
 
       const latest = [...backwards([{ next }])].map((it) => this.#recall(client.timed(client.lookMs), it));
       await Promise.all([this.look(client, next), this.#readClosed(client, laneOf(next)), ...latest]);
@@ -97,12 +102,16 @@ export class View {
   }
 
   async readAhead(client: Client): Promise<void> {
-    this.#ahead = { balance: await client.balance(this.#address), at: Date.now() };
+    const { next } = this;
+    const balance = await client.balance(this.#address);
+    // Only a read that began after a slot had settled is sure to count its debit.
+    this.#ahead = balance.next === next ? { balance, at: Date.now() } : undefined;
   }
 
   /**
    * That read, if it can stand for a new one before paying `amount`: it has only just ended, and shows nothing to see to.
-   * It is then as safe as a read before a pause. The time of day is used, since the steady clock stops while a device sleeps.
+   * It serves no order, which a lane that has closed since could pay again.
+   * The time of day is used, since the steady clock stops while a device sleeps.
    */
   async takeAhead(amount: bigint): Promise<Balance | undefined> {
     const ahead = this.#ahead;
@@ -141,6 +150,28 @@ export class View {
   async look(client: Client, from: number): Promise<void> {
     // The next call may not be shown them, so running out of time must not make it forget them.
     await client.locks(this.#address, from, (_, locks) => this.learn(locks));
+    this.looked = { from };
+  }
+
+  /** What is known, less any open transfer that the key is not proved to have signed. The network shows again what it holds. */
+  async sendable(): Promise<Known> {
+    const sendable = new Known();
+    for (const transfer of (await this.#outbox.known()).all())
+      if (this.#hasSettled(transfer.sequence) || (await this.#signatures.isGenuine(transfer)))
+        sendable.add(transfer);
+    return sendable;
+  }
+
+  /** Whether anything is signed that must settle before a new payment takes the next slot of `top`. */
+  async isTaken(top: Row): Promise<boolean> {
+    if (await this.#outbox.claimAt(top.next)) return true;
+    const known = await this.sendable();
+    return this.#rules.claims(top, known).length > 0 || this.#rules.step(top, known).kind !== "pay";
+  }
+
+  /** Whether this store made the transfer that took the slot before `next`, if there is one. */
+  async hasMadeLast(next: number): Promise<boolean> {
+    return next === 0 || (await isOwn(this.#outbox, next - 1));
   }
 
   /** Takes what the network has shown into the outbox, so that no new payment can conflict with it. */
@@ -236,6 +267,11 @@ export class View {
   async lacking(top: Row | undefined, from: number): Promise<number[]> {
     const rows = [...(top ? [top] : []), ...[...this.closed.values()].sort((a, b) => b.next - a.next)];
     return [...backwards(rows, await this.#statement.sent())].filter((sequence) => sequence >= from);
+  }
+
+  #hasSettled(sequence: number): boolean {
+    const row = this.closed.get(laneOf(sequence)) ?? this.top;
+    return row !== undefined && laneOf(row.next) === laneOf(sequence) && sequence < row.next;
   }
 
   async #readClosed(client: Client, highest: number): Promise<void> {

@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, NO_REFERENCE, signTransfer, type Receipt } from "../src/index.ts";
+import { Gateways } from "../src/gateways.ts";
+import { BINARY } from "../src/receipt-bytes.ts";
 import { certify, gateway, inOrderFor, Ledger, OPENING, type Twist } from "./support/fake.ts";
 import { DEAD, serve } from "./support/harness.ts";
 import { alice, bob, carol, network, vectors } from "./support/vectors.ts";
@@ -150,4 +152,12 @@ test("a token goes with each request to its own gateway, and to no other", async
     "theirs rosters?after=0 undefined",
   ]);
   assert.throws(() => new Client(network, [ours], { tokens: { [theirs]: "secret" } }), RangeError);
+});
+
+test("a compact read is known by its media type, however a proxy spells that (Z5616)", async (t) => {
+  const url = await serve(t, async (_, response) =>
+    response.setHeader("content-type", `${BINARY.toUpperCase()} ; charset=utf-8`).end(Uint8Array.of(7)),
+  );
+  const gateways = new Gateways(network, [url]);
+  assert.deepEqual(await gateways.requestBinary(`${url}/v1/reads`, (bytes) => [...bytes], t.signal), [7]);
 });

@@ -247,3 +247,23 @@ test("a list that no gateway has room for is an error (Z3201)", async (t) => {
   };
   await assert.rejects(read, { code: "too_large" });
 });
+
+describe("a gap that only a witness admits is reported (Z5207)", { concurrency: true }, () => {
+  for (const holding of [undefined, { opening: 0n, transfers: [] }])
+    test(holding ? "once it cannot be disproved" : "at once", async (t) => {
+      const ledger = new Ledger();
+      for (const sequence of [0, 1])
+        ledger.submit(
+          signTransfer(network, alice, { ...order(5), amount: "5", sender: alice.address, sequence }),
+        );
+      const pruned = (admits: boolean) =>
+        gateway(t, ledger, (event) =>
+          event.cursor === "1" ? { ...event, bundles: [], gap: admits } : event,
+        );
+      const client = new Client(network, [await pruned(false), await pruned(true)]);
+      const signal = AbortSignal.timeout(120_000);
+      for await (const { gap } of client.subscribe(carol.address, { cursor: "0", holding, signal }))
+        if (gap) return;
+      assert.fail("no gap was reported");
+    });
+});

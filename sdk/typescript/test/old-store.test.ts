@@ -69,6 +69,23 @@ test("what 0.2.0 left pending waits to be asked for, and is then paid once", asy
   assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2, 3], 0]);
 });
 
+test("what 0.3.0 was calling off is called off, though it kept no signature for that", async (t) => {
+  const { ledger, wallet, history } = await open(t, "6b8a55a2-cancelling");
+  assert.deepEqual(history, ["2 pending", "1 confirmed"]);
+  ledger.receipts.push(...(await wallet.statement.receipts()));
+  for (const number of [1, 3]) await wallet.pay(order(number));
+  assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 1, 3], 0]);
+});
+
+test("its marker that no gateway shows waits to be asked for", async (t) => {
+  const { ledger, wallet, history } = await open(t, "6b8a55a2-marking");
+  assert.deepEqual(history, ["1 pending"]);
+  await assert.rejects(wallet.pay(order(3)), { code: "blocked", message: /an earlier release left it/ });
+  await wallet.resend((await wallet.history())[0]!.transfer);
+  await wallet.pay(order(3));
+  assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 3], 0]);
+});
+
 test("what it cancelled may have been a deposit, so one more like it is not said to have paid it (Z1267)", async (t) => {
   const { ledger, wallet } = await open(t, "619b9194");
   ledger.receipts.push(...(await wallet.statement.receipts()).reverse());

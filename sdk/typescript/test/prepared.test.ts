@@ -9,6 +9,9 @@ import { scratch } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
 import { alice, network } from "./support/vectors.ts";
 
+/** A payment of this amount, with no reference. */
+const plain = (number: number) => ({ ...order(number), reference: undefined });
+
 /** Two devices, of which the `phone` has just prepared. The time of day moves only when `clock` does. */
 async function setUp(t: TestContext) {
   const [ledger, paths, clock] = [new Ledger(), [] as string[], { now: Date.now() }];
@@ -17,7 +20,7 @@ async function setUp(t: TestContext) {
   const open = () =>
     new Wallet(new Client(network, [url], { timeoutMs: 120_000 }), alice, fileStore(scratch(t)));
   const [phone, laptop, leaving] = [open(), open(), new AbortController()];
-  await phone.prepare(order(1), leaving.signal);
+  await phone.prepare(plain(1), leaving.signal);
   leaving.abort();
   paths.length = 0;
   return { ledger, paths, clock, phone, laptop };
@@ -25,7 +28,7 @@ async function setUp(t: TestContext) {
 
 test("a prepared payment makes no read, and the next one does", async (t) => {
   const { paths, phone } = await setUp(t);
-  for (const number of [1, 2]) await phone.pay(order(number));
+  for (const payment of [plain(1), order(2)]) await phone.pay(payment);
   assert.deepEqual(
     paths.filter((it) => it !== "/v1/rosters"),
     ["/v1/transfers", "/v1/reads/lane", "/v1/transfers"],
@@ -36,7 +39,7 @@ test("a read that is over two seconds old is not signed on", async (t) => {
   const { ledger, clock, phone, laptop } = await setUp(t);
   await laptop.pay(order(2));
   clock.now += 2001;
-  await phone.pay(order(1));
+  await phone.pay(plain(1));
   assert.deepEqual([amounts(ledger), ledger.equivocations], [[2, 1], 0]);
 });
 

@@ -7,6 +7,8 @@ import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { Client, Key, NO_REFERENCE, signTransfer, Wallet, type OutsideSigner } from "../src/index.ts";
+import { callOffOf, opening, REFUND } from "../src/lane.ts";
+import { newNonce, type Transfer } from "../src/transfer.ts";
 import { fileStore } from "../src/node.ts";
 import { ANY_CALL } from "../src/outbox.ts";
 import { Signing } from "../src/signing.ts";
@@ -119,6 +121,34 @@ for (const [name, folder, value] of plantings)
       assert.equal((await wallet.cancel(planted)).state, "cancelled");
       await wallet.pay(order(2));
       assert.deepEqual(amounts(ledger), [1, 2]);
+    }
+  });
+
+const toSelf = { ...transfer, recipient: alice.address, amount: "99000" };
+const plantedToSelf: [string, string, Transfer][] = [
+  ["a payment", "transfers", toSelf],
+  ["a marker", "transfers", { ...toSelf, amount: "1", reference: newNonce() }],
+  ["a refund", "upkeep", { ...toSelf, reference: REFUND }],
+  ["a call-off", "upkeep", callOffOf(toSelf)],
+  ["an opening", "upkeep", opening(alice.address, 1, 99_000n)],
+  ["a lock", "shown-signed", toSelf],
+];
+for (const [name, folder, row] of plantedToSelf)
+  test(`nor is a transfer to the account itself (Z5216): ${name}`, async (t) => {
+    for (const key of [alice, device([])]) {
+      const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
+      const value = folder === "shown-signed" ? [{ transfer: row, signature: wrong }] : row;
+      await store.create(`${network.id}/${alice.address}/${folder}`, `${row.sequence}`, value);
+      const client = new Client(network, [await gateway(t, ledger)], { timeoutMs: 120_000 });
+      const wallet = new Wallet(client, key, store);
+      await wallet.refresh();
+      assert.equal(ledger.seen.size, 0);
+      if (folder === "transfers") continue;
+
+      // The row is in the way of nothing, and no lane holds money for it.
+      await wallet.pay(order(2));
+      await wallet.openLane();
+      assert.deepEqual([amounts(ledger), ledger.seen.size, await wallet.holds()], [[2, 1], 2, []]);
     }
   });
 

@@ -21,9 +21,10 @@ import { verifyBundle } from "../src/receipt.ts";
 import { Signer } from "../src/signer.ts";
 import { CompactProof } from "../src/read-bytes.ts";
 import { COUNTERS, LANE_COUNTERS, verifyLaneRead, verifyRead, verifyUndecided } from "../src/read.ts";
-import { transferBytes, verifyEquivocation } from "../src/transfer.ts";
+import { join, u32, u64, u8 } from "../src/bytes.ts";
+import { NO_REFERENCE, transferBytes, verifyEquivocation } from "../src/transfer.ts";
 import { certify } from "./support/fake.ts";
-import { alice, bob, network, vectors } from "./support/vectors.ts";
+import { alice, bob, key, network, vectors } from "./support/vectors.ts";
 
 const INVALID = { code: "invalid" };
 
@@ -209,6 +210,40 @@ test("the undecided list is the union of a quorum of pages, as far as all of the
     assert.throws(() => verifyUndecided(network, query, after, bad), INVALID);
   }
   assert.throws(() => verifyUndecided(network, query, null, pages), INVALID);
+});
+
+test("a contest in one lane makes nothing in another undecided (Z6010)", () => {
+  const query = { ...vectors.query, account: alice.address };
+  const signed = (sequence: number, amount: string) =>
+    signTransfer(network, alice, {
+      sender: alice.address,
+      sequence,
+      recipient: bob.address,
+      amount,
+      reference: NO_REFERENCE,
+    });
+  const list = (sequence: number) => {
+    const all = [signed(sequence, "3"), signed(0, "1"), signed(0, "2")] as const;
+    const transfers = [{ transfer: all[0], proof: { first: all[1], second: all[2] } }];
+    const row = all.flatMap((it) => [transferBytes(it.transfer), hexToBytes(it.signature)]);
+    const bytes = join(
+      hexToBytes(query.nonce),
+      addressBytes(alice.address),
+      u8(0),
+      u32(1),
+      ...row,
+      u8(0),
+      u64(0),
+    );
+    const pages = [0, 1, 2].map((signer) => ({
+      signer,
+      statement: { query, after: null, transfers, more: false, unlisted: "0" },
+      signature: key(signer + 1).sign("lantern/undecided", network.message(bytes)),
+    }));
+    return verifyUndecided(network, query, null, pages).transfers;
+  };
+  assert.equal(list(1).length, 1);
+  assert.throws(() => list(2 ** 40 + 1), /another slot/);
 });
 
 test("what is signed under a lineup verifies, unless it mixes two", () => {

@@ -328,8 +328,10 @@ export class Account {
     const isProved = ({ transfer }: Activity) => proved.some((it) => isSame(it.transfer, transfer));
     const place = (it: Activity) => (it.state === "pending" ? Number.MAX_SAFE_INTEGER : (issued(it) ?? 0));
     this.activity = [...unproved.filter((it) => !isProved(it)), ...proved]
-      // A marker pays nobody, and needs nothing of its payer.
-      .filter(({ transfer }) => upkeepOf(transfer) !== "marker")
+      // A marker pays nobody, and needs nothing of its payer, unless it is stored with no signature.
+      .filter(
+        (it) => upkeepOf(it.transfer) !== "marker" || (it.state === "pending" && it.pause === "unasked"),
+      )
       .sort((a, b) => place(b) - place(a));
     this.holds = await this.wallet.holds();
     for (const it of this.activity) {
