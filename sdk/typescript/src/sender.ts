@@ -58,7 +58,7 @@ export class Sender {
   async advance(client: Client, goal: Goal = {}): Promise<{ balance: Balance; unasked?: Transfer }> {
     const { asking = {} } = goal;
     for (;;) {
-      const balance = await this.#view.read(client);
+      const balance = await this.#view.read(client, goal.through);
       if (balance.next > (goal.through ?? Infinity)) return { balance };
 
       const claim = await this.#outbox.claimAt(balance.next);

@@ -26,6 +26,8 @@ export interface Books {
   mayHide: boolean;
   /** Whether this store made the last payment, so that nothing suggests another copy of the key. */
   isAlone: boolean;
+  /** Whether this is a move, and a thief takes each slot sooner than a look could end. */
+  isRacing?: boolean;
   /** The next slot as it was when this call last looked for locks. */
   lookedAt?: number;
   /** The slot of the marker that this call has paid. */
@@ -55,7 +57,8 @@ export function turn(asked: Asked, books: Books, hasWord = false): Turn {
   if (mustBeSure && books.mayHide) return "may_be_held";
   if (BigInt(asked.amount) > books.spare) return "unfunded";
   // A third rival for a contested slot would be held with the other two.
-  if ((books.isUndecided || !books.isAlone) && books.lookedAt !== books.next) return "look";
+  const mayHaveRival = books.isUndecided || !(books.isAlone || books.isRacing);
+  if (mayHaveRival && books.lookedAt !== books.next) return "look";
   // Two devices that each mean one more of the same could sign the same bytes, and both take one receipt for their own.
   const needsMarker = asked.again && asked.reference !== NO_REFERENCE;
   return needsMarker && books.markedAt !== books.next - 1 ? "mark" : "sign";

@@ -78,8 +78,11 @@ export class View {
     this.#statement = statement;
   }
 
-  /** A quorum read. If the key has been used elsewhere, or may be contested, it first takes in what was signed there. */
-  async read(client: Client): Promise<Balance> {
+  /**
+   * A quorum read. If the key has been used elsewhere, or may be contested, it first takes in what was signed there.
+   * It does not wait for a busy account to rest once that is past the slot `through`, and only `next` is then exact.
+   */
+  async read(client: Client, through = Infinity): Promise<Balance> {
     const last = this.next === undefined && (await lastIfAlone(this.#outbox));
     if (last) this.next ??= last.transfer.sequence + 1;
     for (;;) {
@@ -98,6 +101,7 @@ export class View {
       if (next === this.next) return balance;
       // The counters are separate medians, so the balance is sure to include the latest debit only in a later read.
       this.next = next;
+      if (next > through) return balance;
     }
   }
 

@@ -180,7 +180,7 @@ export class Account {
 
   /** If the network is out of reach, each refresh goes on with it. */
   async cancel(transfer: Transfer): Promise<void> {
-    this.#trying?.stop.abort();
+    this.stopTrying();
     this.regretted.add(transfer);
     this.#cancelling = transfer;
     this.onChange();
@@ -221,6 +221,11 @@ export class Account {
   /** The code with which a connected till gets `receipt` for itself. That is verified again, so that the store cannot have anything new signed. */
   codeOfPaid(receipt: Receipt): string {
     return transferCode(signTransfer(this.network, this.#key, verifyReceipt(this.network, receipt)));
+  }
+
+  /** Stops sending the payment that the payer asked it to keep trying. */
+  stopTrying(): void {
+    this.#trying?.stop.abort();
   }
 
   /** Seals this wallet's keys for the one that is to replace it. Returns what stores them. */

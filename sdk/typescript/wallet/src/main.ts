@@ -7,12 +7,21 @@ import { showHome } from "./home.ts";
 import { isPaying, openLink } from "./pay.ts";
 import { checkoutLink, offeredLink, shownRequest, stepAway } from "./place.ts";
 import { showAddress } from "./receive.ts";
-import { obtainKey } from "./unlock.ts";
+import { isReplaced, obtainKey } from "./unlock.ts";
 
 try {
   const config = await loadConfig();
   showNetwork(config.client.network);
   const account = await Account.open(config, await obtainKey());
+  // No screen of a key that this browser has left may be shown, in any tab. This listens first.
+  const leaveIfReplaced = (event?: Event) => {
+    if (!isReplaced(account.wallet.address)) return;
+    event?.stopImmediatePropagation();
+    show(card("Opening the new wallet…"));
+    location.reload();
+  };
+  for (const name of ["storage", "pageshow", "popstate", "hashchange"])
+    addEventListener(name, leaveIfReplaced);
   const route = () => {
     const url = new URL(location.href);
     const link = url.hash.slice(1) || offeredLink.value;
@@ -33,6 +42,7 @@ try {
     else if (!document.querySelector(".home")) showHome(account);
   });
   route();
+  leaveIfReplaced();
 } catch (error) {
   show(
     card(

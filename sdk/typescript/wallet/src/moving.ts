@@ -2,10 +2,20 @@
 //
 // The new key is stored before any money moves, and the old one before that. So a move that is cut short goes on at the next unlock.
 
-import { Key, MOVE_WARNING, newPhrase, type Address, type Moved, type SealedKey } from "../../src/index.ts";
+import {
+  Key,
+  MOVE_WARNING,
+  newPhrase,
+  type Address,
+  type Moved,
+  type SealedKey,
+  type Transfer,
+} from "../../src/index.ts";
+import { isSame } from "../../src/transfer.ts";
 import type { Account } from "./account.ts";
 import { button, card, explain, facts, h, show, warning } from "./dom.ts";
-import { backUp, seal } from "./unlock.ts";
+import { news } from "./notices.ts";
+import { backUp, isReplaced, seal } from "./unlock.ts";
 
 const formerName = (address: Address) => `lantern-pay/${address}/former`;
 
@@ -38,8 +48,15 @@ export function offerMove(account: Account, back: () => void): void {
     const key = Key.fromPhrase(phrase);
     const stores = [await seal(key, phrase, passphrase.value), await account.sealFor(key)].reverse();
     const go = async () => {
+      // The stored key may by now be the only one that reaches the money.
+      if (isReplaced(account.wallet.address)) return location.reload();
       for (const store of stores) store();
-      await move(account, key.address);
+      account.stopTrying();
+      await move(
+        account,
+        key.address,
+        account.pending.map(({ transfer }) => transfer),
+      );
     };
     show(backUp(phrase, go));
   };
@@ -51,6 +68,12 @@ export function offerMove(account: Account, back: () => void): void {
         {},
         "Whoever has your key or your recovery phrase can spend your money, so move it first. This makes a new wallet, with a new address and a new phrase, and moves everything there.",
       ),
+      account.pending.length > 0 &&
+        h(
+          "p",
+          { className: "note" },
+          "A payment that has timed out is cancelled first, unless it has gone through.",
+        ),
       h("label", {}, "New passphrase", passphrase),
       alert,
       button("Make the new wallet", "primary", make, alert),
@@ -59,10 +82,17 @@ export function offerMove(account: Account, back: () => void): void {
   );
 }
 
-async function move(account: Account, to: Address): Promise<void> {
+/** `pending` are the payments whose end the new wallet will not show. */
+async function move(account: Account, to: Address, pending: Transfer[]): Promise<void> {
   const { network } = account;
   const open = () => location.reload();
-  const done = ({ amount, left, holds }: Moved) => {
+  const done = async ({ left, holds }: Moved) => {
+    await account.loadActivity();
+    // An earlier try may have gone through meanwhile.
+    const amount = account.activity
+      .filter(({ state, transfer }) => state === "confirmed" && transfer.recipient === to)
+      .reduce((sum, { transfer }) => sum + BigInt(transfer.amount), 0n);
+    const ends = account.activity.filter(({ transfer }) => pending.some((it) => isSame(it, transfer)));
     const stays = holds.reduce((sum, hold) => sum + hold.amount, left);
     return card(
       amount > 0n ? "Your money has moved" : "There was nothing more to move",
@@ -71,6 +101,7 @@ async function move(account: Account, to: Address): Promise<void> {
         "Cannot be moved yet": stays > 0n && network.formatMoney(stays),
         "New address": to,
       }),
+      ...ends.map((it) => h("p", { className: "note" }, news(account, it))),
       h("p", { className: "note" }, MOVE_WARNING),
       h("p", {}, "The new wallet sweeps the old address whenever it is open in this browser."),
       button("Open the new wallet", "primary", open),
@@ -79,14 +110,10 @@ async function move(account: Account, to: Address): Promise<void> {
   const failed = (error: unknown) =>
     card(
       "Your money may not have moved",
-      h("p", { role: "alert" }, explain(error)),
+      h("p", { className: "alert", role: "alert" }, explain(error)),
       h("p", {}, "A thief can still take it. The new wallet keeps trying while it is open in this browser."),
-      button("Try again", "primary", () => move(account, to)),
+      button("Try again", "primary", () => move(account, to, pending)),
       button("Open the new wallet", "quiet", open),
     );
-  // Every other screen is the old wallet's.
-  const screen = await account.wallet.moveAll(to).then(done, failed);
-  const signal = show(screen);
-  addEventListener("popstate", open, { signal });
-  addEventListener("hashchange", open, { signal });
+  show(await account.wallet.moveAll(to).then(done).catch(failed));
 }

@@ -12,7 +12,7 @@ export function payeeOf({ payees: { book } }: Account, transfer: Transfer): stri
   return shop ? hostOf(shop) : book.names[transfer.recipient] || short(transfer.recipient);
 }
 
-function news(account: Account, activity: Activity): string {
+export function news(account: Account, activity: Activity): string {
   const { transfer } = activity;
   const payment = `Your payment of ${account.network.formatMoney(transfer.amount)} to ${payeeOf(account, transfer)}`;
   const state = describe(account, activity);

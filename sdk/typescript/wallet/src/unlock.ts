@@ -1,6 +1,6 @@
 // The screens that end with a key. The key and its phrase are only ever stored sealed.
 
-import { Key, newPhrase, type SealedKey } from "../../src/index.ts";
+import { Key, newPhrase, type Address, type SealedKey } from "../../src/index.ts";
 import { noteChecked, phraseField, resealPhrase, sealPhrase, STORED_KEY, wordList } from "./backup.ts";
 import { button, card, h, Plain, show, warning } from "./dom.ts";
 
@@ -10,16 +10,22 @@ export function obtainKey(): Promise<Key> {
   return new Promise(start);
 }
 
+const storedKey = (): SealedKey | null => JSON.parse(localStorage.getItem(STORED_KEY) ?? "null");
+
+/** Whether another key has taken the place of `address` in this browser. */
+export const isReplaced = (address: Address): boolean => (storedKey()?.address ?? address) !== address;
+
 function start(done: Done): void {
-  const stored = localStorage.getItem(STORED_KEY);
-  show(stored ? unlock(JSON.parse(stored), done) : create(done));
+  const stored = storedKey();
+  show(stored ? unlock(stored, done) : create(done));
 }
 
 function unlock(sealed: SealedKey, done: Done): HTMLElement {
   const [alert, passphrase] = [warning(), h("input", { type: "password", autocomplete: "current-password" })];
   const open = async () => {
     const typed = passphrase.value;
-    const key = await Key.unseal(sealed, typed);
+    // Another tab may have moved to a new key since this screen was shown.
+    const key = await Key.unseal(storedKey() ?? sealed, typed);
     // A full disk must not lock the owner out. The next unlock tries again.
     await resealPhrase(key, typed).catch(() => {});
     done(key);
@@ -106,7 +112,7 @@ export async function seal(key: Key, phrase: string, passphrase: string): Promis
 }
 
 function keep(store: () => void, key: Key, done: Done): void {
-  const other: SealedKey | null = JSON.parse(localStorage.getItem(STORED_KEY) ?? "null");
+  const other = storedKey();
   const question = `This replaces the wallet ${other?.address} in this browser. Only its own recovery phrase can bring it back. Go on?`;
   if (other && other.address !== key.address && !confirm(question)) {
     start(done);
