@@ -47,10 +47,17 @@ export const wordList = (phrase: string): HTMLElement =>
 export const phraseField = (): HTMLTextAreaElement =>
   h("textarea", { rows: 3, autocomplete: "off", autocapitalize: "off", spellcheck: false });
 
+/** The phrase in `typed`. A copy on paper often has its words numbered, and may have them in columns. */
+export function phraseIn(typed: string): string {
+  const numbered = /(\d+)[.):]?\s*([a-z]+)[,;]?/gi;
+  const words = [...typed.matchAll(numbered)].sort((a, b) => Number(a[1]) - Number(b[1]));
+  return typed.replace(numbered, "").trim() ? typed : words.map(([, , word]) => word).join(" ");
+}
+
 export function showBackup(address: Address, back: () => void): void {
   const [alert, typed] = [warning(), phraseField()];
   const check = () => {
-    if (Key.fromPhrase(typed.value).address !== address)
+    if (Key.fromPhrase(phraseIn(typed.value)).address !== address)
       throw new Plain("These words are for another wallet.");
     noteChecked(address);
     show(

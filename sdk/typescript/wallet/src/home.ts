@@ -60,12 +60,15 @@ export function showHome(account: Account): void {
       button("Pay", "", () => askWhom(account)),
       button("Receive", "", () => showAddress(account, back)),
     ),
-    !!account.faucet && button("Get test funds", "quiet", () => account.getTestFunds(), alert),
-    isChecked(address)
-      ? button("Recovery phrase", "quiet", backup)
-      : button("Check your recovery phrase", "", backup),
-    lane,
-    button("My key was stolen", "quiet", () => offerMove(account, back)),
+    !isChecked(address) && button("Check your recovery phrase", "", backup),
+    h(
+      "div",
+      { className: "tasks" },
+      !!account.faucet && button("Get test funds", "quiet", () => account.getTestFunds(), alert),
+      isChecked(address) && button("Recovery phrase", "quiet", backup),
+      lane,
+      button("My key was stolen", "quiet", () => offerMove(account, back)),
+    ),
     !!former && sweeping,
     alert,
   );

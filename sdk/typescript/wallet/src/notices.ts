@@ -49,8 +49,8 @@ function holding(account: Account, { amount, claims }: Hold): string {
   return `${network.formatMoney(amount)} is held ${why}. You can spend the rest.`;
 }
 
-/** `draw` brings it up to date. */
-export function notices(account: Account, open: (activity: Activity) => void, hasHolds = true) {
+/** `draw` brings it up to date. Beside an offer to pay `payee`, it leaves out holds, and what went through to others. */
+export function notices(account: Account, open: (activity: Activity) => void, payee?: string) {
   const element = h("div", { className: "notices", role: "status" });
   const hasEnded = (it: Activity) => it.state !== "pending" && describe(account, it) !== STATES.doubted;
   const dismiss = ({ transfer }: Activity) => {
@@ -63,10 +63,11 @@ export function notices(account: Account, open: (activity: Activity) => void, ha
     const dismissed = account.dismissed.among(account.activity).filter(hasEnded);
     const payments = account.unseen
       .among(account.activity)
-      .filter((it) => !isHeld(it) && !dismissed.includes(it));
+      .filter((it) => !isHeld(it) && !dismissed.includes(it))
+      .filter((it) => !payee || it.state !== "confirmed" || it.transfer.recipient === payee);
     const texts = [
       ...payments.map((it) => news(account, it)),
-      ...(hasHolds ? account.holds : []).map((it) => holding(account, it)),
+      ...(payee ? [] : account.holds).map((it) => holding(account, it)),
     ];
     // Redrawing would take the focus away, and have it read aloud again.
     if (texts.join() === drawn) return;

@@ -18,8 +18,9 @@ function saleFor(till: Till, scanned: string): Sale | null {
   return unpaidSale(till, transfer.reference);
 }
 
-function askAccount(): void {
+function askAccount(mistake = ""): void {
   const [alert, typed] = [warning(), h("input", { spellcheck: false, placeholder: "lp1…" })];
+  alert.textContent = mistake;
   const open = () => location.assign(`#${parseAddress(typed.value)}`);
   const label = h("label", {}, "The shop's address", typed);
   show(card("Set up the till", label, alert, button("Continue", "primary", open, alert)));
@@ -52,7 +53,9 @@ function askAmount(till: Till): void {
     tell();
     if (start.disabled && !leaving.aborted) setTimeout(saveKeys, 1000);
   };
-  if (till.keys.seats < size) void saveKeys();
+  // A till that has a key for every seat must still learn that one was replaced.
+  void saveKeys();
+  addEventListener("online", saveKeys, { signal: leaving });
 }
 
 function showSale(till: Till, sale: Sale): void {
@@ -159,6 +162,7 @@ async function start(): Promise<void> {
 }
 
 await start().catch((error) => {
+  if (hasCode(error, "address")) return askAccount(error.message);
   const reload = button("Reload", "primary", () => location.reload());
   show(card("The till cannot start", h("p", { role: "alert" }, explain(error)), reload));
 });

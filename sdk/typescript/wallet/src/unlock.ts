@@ -1,7 +1,15 @@
 // The screens that end with a key. The key and its phrase are only ever stored sealed.
 
 import { Key, newPhrase, type Address, type SealedKey } from "../../src/index.ts";
-import { noteChecked, phraseField, resealPhrase, sealPhrase, STORED_KEY, wordList } from "./backup.ts";
+import {
+  noteChecked,
+  phraseField,
+  phraseIn,
+  resealPhrase,
+  sealPhrase,
+  STORED_KEY,
+  wordList,
+} from "./backup.ts";
 import { button, card, h, Plain, show, warning } from "./dom.ts";
 
 type Done = (key: Key) => void;
@@ -75,7 +83,7 @@ function restore(done: Done): HTMLElement {
   const [alert, passphrase] = [warning(), h("input", { type: "password", autocomplete: "new-password" })];
   const phrase = phraseField();
   const submit = async () => {
-    const words = phrase.value;
+    const words = phraseIn(phrase.value);
     const key = Key.fromPhrase(words);
     noteChecked(key.address);
     keep(await seal(key, words, passphrase.value), key, done);
