@@ -2206,3 +2206,8 @@ These come with "Let no signer pay twice, or share a transfer between ids". Anot
 | The open bug F26 | Its rival after a reboot is now a control that must be refused. It shows the bug with the state folder gone too |
 | The dashboard's `a second payer's money is an excess…` | It paid one reference twice through Z5213, and now asks for that with an id. No assertion changed |
 | The explorer's `…a receipt that was altered` | It waits for the first screen before it types, as its neighbours do. That screen takes the focus, and now comes later (KN5). No assertion changed |
+
+## TypeScript's prepared payments
+
+`prepared.test.ts` asserted that a prepared *order* makes no read, which is Z6009. Its tests now prepare a payment with no reference, and the first two pay that. Their assertions are unchanged.
+The commit is "Let one turn decide what TypeScript signs".

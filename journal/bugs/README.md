@@ -896,7 +896,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z3203](Z3203-each-post-repeats-its-preflight.md) | 3 | Each of a browser's posts repeats its CORS preflight | Fixed |
 | [Z3106, Z3206](Z3106-a-long-history-slows-a-wallet.md) | 3 | A long history slows the Rust wallet | Fixed |
 | [Z4820](Z4820-a-held-deposit-is-spent.md) | 2 | A keyring spends a deposit that screening would hold | Fixed |
-| [Z4821](Z4821-a-busy-thief-beats-every-move.md) | 3 | A thief who pays in a loop beats every move | Open in TypeScript |
+| [Z4821](Z4821-a-busy-thief-beats-every-move.md) | 3 | A thief who pays in a loop beats every move | Fixed |
 | [Z4822 to Z4824](../runs/an-exchange-from-the-guides.md#what-it-found) | 3 | A slow restore of a keyring, refused lists of accounts, and the Go verifier's id | Fixed |
 | [Z3103](Z3103-finds-that-wait.md) | 2 | Finds in 0.2.0 that nobody has worked on yet: also Z3108, Z3112, Z3202, Z3207 and Z3307 | Open |
 | [Z4020](Z4020-a-fast-clock-misdates-the-statement.md) | 2 | A shop's fast clock takes a payment out of its period's statement | Fixed |
@@ -1095,3 +1095,15 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7022](Z7022-sent-before-it-is-synced.md) | 3 | A transfer is sent that is not synced, and a power cut then frees its slot | Fixed |
 | [Z7161](Z7161-a-claim-or-a-word-changes-an-ended-statement.md) | 1 | A repeated request, or the end of a doubt, changes an ended statement | Fixed |
 | [Z7044](Z7044-a-restore-across-an-upgrade-stops-the-shop.md) | 2 | A restore across an upgrade stops the shop | Fixed |
+| [Z5218](Z5218-typescript-signs-into-a-frozen-slot.md) | 1 | A TypeScript wallet signs into a frozen slot | Fixed |
+| [Z7200](Z7200-a-wallet-looks-only-once.md) | 2 | A TypeScript wallet that has seen another copy looks for its locks only once | Fixed |
+| [Z5216](Z5216-typescript-signs-planted-rows.md) | 2 | TypeScript signs planted payments to itself | Fixed |
+| [Z7201](Z7201-a-lower-lanes-proof.md) | 3 | TypeScript takes a lower lane's contest as proof that a transfer is undecided | Fixed |
+| [Z5204](Z5204-a-pending-payment-stops-a-move.md) | 2 | The browser wallet cannot leave a stolen key while a payment has timed out | Fixed |
+| [Z5900](Z5900-back-reopens-the-stolen-wallet.md) | 1 | Back after a move reopens the stolen wallet | Fixed |
+| [Z5205](Z5205-a-second-tab-drops-the-new-key.md) | 3 | A move in a second tab drops the key that has the money | Fixed |
+| [Z5901](Z5901-a-second-try-says-nothing-moved.md) | 1 | A move that succeeds on its second try says that nothing moved | Fixed |
+| [Z7202](Z7202-a-call-off-ends-a-sweep.md) | 3 | A thief's call-off ends a TypeScript move or sweep | Fixed |
+| [Z5206](Z5206-a-till-never-follows-keys.md) | 3 | A browser till never follows a change of keys | Fixed |
+| [Z5902](Z5902-paid-before-looks-like-paid-twice.md) | 3 | A second device says a plain "Paid" for a request that the first has paid | Fixed |
+| [Z5903](Z5903-six-slips-of-the-browser-wallet.md) | 3 | Six smaller faults of the browser wallet | Fixed |

@@ -60,7 +60,7 @@ for (const [name, payee] of Object.entries({
     assert.equal(ledger.rows(alice.address)[0]!.balance, RESERVE);
   });
 
-test("a thief's call-off does not end a move (Z7201)", async (t) => {
+test("a thief's call-off does not end a move (Z7202)", async (t) => {
   const ledger = new Ledger();
   const submit = ledger.submit.bind(ledger);
   t.mock.method(ledger, "submit").mock.mockImplementationOnce((move) => {

@@ -212,7 +212,7 @@ test("the undecided list is the union of a quorum of pages, as far as all of the
   assert.throws(() => verifyUndecided(network, query, null, pages), INVALID);
 });
 
-test("a contest in one lane makes nothing in another undecided (Z6010)", () => {
+test("a contest in one lane makes nothing in another undecided (Z7201)", () => {
   const query = { ...vectors.query, account: alice.address };
   const signed = (sequence: number, amount: string) =>
     signTransfer(network, alice, {
