@@ -1070,23 +1070,23 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z6004](Z6004-a-hidden-payout-is-paid-twice.md) | 1 | After a loss and a contest, a withdrawal is paid twice, and a cancelled one is paid | Fixed |
 | [Z7025](Z7025-a-power-cut-leaves-zeros-in-the-send-log.md) | 1 | A power cut leaves a hole in the send log, and a later restore undoes what was shown | Fixed |
 | [Z5213](Z5213-a-reference-is-paid-twice.md) | 1 | `lantern pay --reference`, repeated, pays twice | Fixed |
-| [Z5203](Z5203-two-ids-one-transfer.md) | 1 | Two ids are called paid for one transfer | Fixed in Rust and Python |
+| [Z5203](Z5203-two-ids-one-transfer.md) | 1 | Two ids are called paid for one transfer | Fixed |
 | [Z7140](Z7140-two-lists-meet-in-one-slot.md) | 1 | A row of an interrupted list can share a transfer with another id | Open |
 | [Z5202](Z5202-a-keyring-signs-into-a-frozen-slot.md) | 1 | A keyring signs into a frozen slot | Fixed |
 | [Z6008](Z6008-a-restored-keyring-does-not-look.md) | 1 | A restored keyring does not look for locks | Fixed |
 | [Z5219](Z5219-a-keyring-pays-what-was-cancelled.md) | 1 | A keyring pays an id that was just called cancelled | Fixed |
 | [Z5201](Z5201-a-keyring-signs-a-planted-row.md) | 2 | A keyring signs a row that anyone wrote to its outbox | Fixed |
 | [Z7141](Z7141-a-signer-signs-planted-upkeep.md) | 2 | An outside signer is asked for planted payments to itself | Fixed |
-| [Z6009](Z6009-a-read-ahead-pays-an-id-twice.md) | 1 | A read that was made ahead pays an id twice | Fixed in Rust and Python |
+| [Z6009](Z6009-a-read-ahead-pays-an-id-twice.md) | 1 | A read that was made ahead pays an id twice | Fixed |
 | [Z5212](Z5212-going-back-pays-twice.md) | 1 | After going back to 0.2.0, a repeated payment is made twice | Fixed |
-| [Z5214](Z5214-move-all-leaves-most-behind.md) | 3 | `move-all` leaves most of the money, and says that none is left | Fixed in Rust and Python |
+| [Z5214](Z5214-move-all-leaves-most-behind.md) | 3 | `move-all` leaves most of the money, and says that none is left | Fixed |
 | [Z5220](Z5220-cancel-calls-a-marker-paid.md) | 1 | `cancel` calls a deposit paid that was never signed | Fixed |
 | [Z5211](Z5211-a-wallet-in-a-keyrings-folder.md) | 3 | The command signs a rival in a keyring's own folder | Fixed |
 | [Z5209](Z5209-a-first-backup-signs-a-rival.md) | 3 | An offline backup signs a rival under another name | Fixed |
-| [Z5616](Z5616-a-charset-makes-reads-malformed.md) | 3 | A charset in `Content-Type` makes every read malformed | Fixed in Rust and Python |
+| [Z5616](Z5616-a-charset-makes-reads-malformed.md) | 3 | A charset in `Content-Type` makes every read malformed | Fixed |
 | [KN3](KN3-an-id-is-paid-from-another-account.md) | 1 | An old keyring folder pays an id again from another account | Partly fixed |
 | [Z5200](Z5200-an-indexers-404-hides-deposits.md) | 1 | An indexer's 404 hides a keyring's deposit | Fixed |
-| [Z5207](Z5207-a-witness-gap-is-dropped.md) | 1 | A subscription misses a payment with no gap, beside an honest gateway | Fixed in Rust and Python |
+| [Z5207](Z5207-a-witness-gap-is-dropped.md) | 1 | A subscription misses a payment with no gap, beside an honest gateway | Fixed |
 | [KN5](KN5-an-indexer-denies-what-is-new.md) | 1 | An indexer denies a transfer that has just settled | Fixed |
 | [KN15](KN15-a-busy-account-hides-a-deposit.md) | 3 | A lying indexer hides a keyring's deposit while that account is busy | Fixed |
 | [Z5606](Z5606-a-slow-hook-starves-a-keyring.md) | 2 | A slow hook starves a keyring for ever | Fixed |

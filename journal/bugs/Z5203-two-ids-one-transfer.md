@@ -1,6 +1,6 @@
 # Z5203: Two ids are called paid for one transfer
 
-> 2027-01-10, `6b8a55a2`. Rank 1. **Fixed in Rust and Python.**
+> 2027-01-10, `6b8a55a2`. Rank 1. **Fixed.**
 
 **Found by** a model, as a tester of the clients. A reviewer found it too, as Z6002.
 
@@ -22,3 +22,5 @@
 **Cost.** One more round trip, and one more row in the history. A keyring also reads once more. In an outage such a payment fails as `unanswered`, with nothing signed, where it was left pending.
 
 **Test.** `client/tests/sdk/markers.rs`, and `two_keyrings_take_no_one_transfer…` in `keyrings.rs`.
+
+**TypeScript** has no ids, so it never had this. A payment there is an order, which its bytes tell, or has a nonce, or follows a random marker. `twins.test.ts` races two devices on each.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `a_call_whose_transfer_is_called_off_does_not_pay_it_anew`, in `client/tests/sdk/keyrings.rs`.
+
+**TypeScript** already ended such a call. `turns.test.ts` now holds it to that.
