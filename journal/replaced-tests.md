@@ -2177,6 +2177,7 @@ In "Give each deposit and payout a state, and one gate".
 | `forks.rs` | The loss is forged, since no code accepts one, and the old store comes back undeclared. A declared one is lost, and would not test the check for a fork |
 | `a_peer_that_recovers_on_a_whole_store_is_not_passed_over` | **Now expected to fail.** Version 1 waited there, and version 2 never has: [KN1](bugs/KN1-more-than-f-old-disks.md) |
 | `a_slow_round_is_not_taken_for_a_lost_one` | Only its twin under lineups is left, which was already expected to fail (Z702) |
+| `a_third_rival_that_a_doubt_kept…` | **Weaker.** It passes under lineups even if reports drop third rivals, so its planted bug is gone |
 | `a_liars_fences_spoil_no_cut` | Deleted. Under lineups its liar's requests were refused, so it tested nothing |
 | The hoarders' seeds | **A little looser.** `admitted_a_forgotten_transfer` may be reached in any of the 600 seeds, as `report_refused` may. The first 200 lost it by a shift of timing, and the next 500 reach it 21 times |
 | The seeds of version 1, and of the switch | Deleted. `traps/switched.rs` and `keepers.rs` start from a network that has switched |
@@ -2211,3 +2212,6 @@ These come with "Let no signer pay twice, or share a transfer between ids". Anot
 
 `prepared.test.ts` asserted that a prepared *order* makes no read, which is Z6009. Its tests now prepare a payment with no reference, and the first two pay that. Their assertions are unchanged.
 The commit is "Let one turn decide what TypeScript signs".
+## Paused together
+
+"Let no snapshots or copies vouch for each other". `a_true_pause_keeps_its_life_beside_a_dark_validator` paused all three honest validators beside a dark one, and demanded a payment. That is what [Z7000](bugs/Z7000-two-snapshots-clear-each-other.md) looks like from inside. **It now demands that they wait,** and that their operators' word ends that. `a_true_pause_keeps_its_life` keeps the old assertions for one beside a dark validator, and for all four together.

@@ -15,6 +15,7 @@
 //! - [`keepers`] has the witness and the rows that keep a life to one history, as anchors are added, moved and dropped.
 //! - [`witnesses`] has a witness that knows only a length, while volumes are cloned and moved.
 //! - [`images`] has a machine that comes back from before a vote or a word, and the row or the peers that stop it.
+//! - [`snapshots`] has many machines that come back at once, and ask each other.
 //! - [`ballots`] has the choice of a roster, across lives.
 //! - [`shares`] has the shares of a short receipt, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
@@ -44,6 +45,7 @@ pub mod proposals;
 pub mod rosters;
 pub mod send_log;
 pub mod shares;
+pub mod snapshots;
 pub mod witnesses;
 
 pub use attack::Finding;

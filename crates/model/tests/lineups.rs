@@ -45,6 +45,15 @@ fn one_old_disk(lives: usize) -> Case {
     }
 }
 
+/// Any number of restores from backups, reboots and lost disks among four (KN1).
+fn restores() -> Case {
+    Case {
+        copies: true,
+        impaired: Some(4),
+        ..Case::doubts(4, 3).no_twins()
+    }
+}
+
 /// Count a alone, where each start is a step.
 fn starts(n: usize, lives: usize) -> Case {
     Case {
@@ -73,6 +82,7 @@ cases! { holds;
     doubts_and_a_key: Case::doubts(4, 1).new_keys(1);
     one_old_disk_and_lost_ones: one_old_disk(3);
     a_loss_outlives_a_crash: losses();
+    any_number_of_copies: restores();
     words_of_4: Case::words(4, 3);
     words_of_5: Case::words(5, 3);
     words_and_a_kept_store: Case::words(4, 1).new_keys(1).on_kept_stores();
@@ -129,6 +139,7 @@ cases! { breaks;
     lost_counts_as_doubter: one_old_disk(2).with(LostCountsAsDoubter);
     trust_tells_nobody: Case::alone(4, 2).with(TrustTellsNobody);
     accepts_lower_claims: Case::alone(4, 2).with(AcceptsLowerClaims);
+    copy_counts_doubters: restores().with(CopyCountsDoubters);
     crash_ends_loss: losses().with(CrashEndsLoss);
     word_after_a_takeover: Case::words(4, 2).with(WordIgnoresTwins);
     word_with_no_jump: Case::words(4, 3).with(NoJump);

@@ -1,6 +1,6 @@
-//! What `lineups.rs` takes for granted: a life has one history, and a seat that has left life 0 is rid of its twins.
+//! What `lineups.rs` takes for granted: a life has one history.
 
-use lantern_model::{Finding, images, keepers, witnesses};
+use lantern_model::{Finding, images, keepers, snapshots, witnesses};
 
 fn holds(finding: Finding) {
     assert_eq!(finding.schedule, None);
@@ -76,5 +76,16 @@ fn each_rule_against_images_is_needed_and_each_limit_is_real() {
         (SeesNothing, APeerVotedBeforeItHeard),
     ] {
         breaks(flaw, images::Case(image, Some(flaw)).attack());
+    }
+}
+
+#[test]
+fn snapshots_do_not_clear_each_other_unless_liars_help() {
+    use snapshots::{Case, Flaw::*};
+    for size in 4..=7 {
+        holds(Case(size, None).attack());
+    }
+    for flaw in [AnswersAsAVoter, RestartEndsThePause, Liars] {
+        breaks(flaw, Case(4, Some(flaw)).attack());
     }
 }

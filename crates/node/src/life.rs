@@ -64,7 +64,7 @@ impl Wait {
             ),
             LifeStage::Doubting => format!(
                 "{short}. Nothing shows that its disk is whole: it has rebooted, its store is a copy, its anchor has changed, or the \
-                 anchor's row was emptied, restored or failed over. It takes {needed} that vote, or else an answer from every other, of which {needed} have not lost their stores. If too few will return, and this disk has \
+                 anchor's row was emptied, restored or failed over. It takes {needed} that vote, or else, unless its store is a copy, an answer from every other, of which {needed} have not lost their stores. If too few will return, and this disk has \
                  certainly not gone back, stop it, run `lantern trust`, and start it. If the store is a copy, or another \
                  process has started with its key and never voted, add --alone"
             ),

@@ -178,6 +178,7 @@ impl Search<'_> {
             if count(me.heard_voters) >= case.reports_needed() {
                 Some("by voters")
             } else if is_lodged
+                && (!me.is_copy || case.has(Flaw::CopyCountsDoubters))
                 && count(!0) >= everyone
                 && count(!me.heard_lost) >= case.reports_needed()
             {

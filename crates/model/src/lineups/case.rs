@@ -61,6 +61,8 @@ pub enum Flaw {
     JumpsTie,
     /// The word that a disk has not gone back still counts once its store has a new key.
     NewKeyIsNoJump,
+    /// A store whose files are copies may use count b.
+    CopyCountsDoubters,
 }
 
 /// What the attacker has to work with.
@@ -88,6 +90,8 @@ pub struct Case {
     pub keeps_store: bool,
     /// Whether a process may start in doubt on a disk that has gone back.
     pub old_disks: bool,
+    /// Whether each of those is a copy of the files, and so knows that it may have.
+    pub copies: bool,
     /// A lodging, its reports and the admission are one step. A later report could only bind the asker further.
     pub at_once: bool,
     /// The second quorum is of read barriers, begun after the first is complete.
@@ -113,6 +117,7 @@ impl Case {
             word_is_of_disk: false,
             keeps_store: false,
             old_disks: true,
+            copies: false,
             at_once: false,
             read: false,
             flaw: None,

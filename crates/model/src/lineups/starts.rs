@@ -68,7 +68,12 @@ impl Search<'_> {
             return;
         }
         if self.case.old_disks {
-            begin("in doubt on an old disk", empty(Stage::Doubts), &alive);
+            let is_copy = self.case.copies;
+            let old = Process {
+                is_copy,
+                ..empty(Stage::Doubts)
+            };
+            begin("in doubt on an old disk", old, &alive);
         }
         if self.case.twins {
             begin("in doubt as a twin", empty(Stage::Doubts), &[]);
@@ -81,6 +86,7 @@ impl Search<'_> {
             let Process {
                 stage,
                 is_full,
+                is_copy,
                 locks,
                 floors,
                 line,
@@ -100,6 +106,7 @@ impl Search<'_> {
                 "after a reboot",
                 Process {
                     is_full,
+                    is_copy,
                     locks,
                     floors,
                     line,

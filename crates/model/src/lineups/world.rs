@@ -24,6 +24,8 @@ pub struct Process {
     pub stage: Stage,
     /// Not known to the process: whether its store has all that its seat has promised.
     pub is_full: bool,
+    /// Whether its files are copies, until it is admitted.
+    pub is_copy: bool,
     /// A bit for each transfer.
     pub locks: u8,
     pub floors: [Life; SEATS],
@@ -97,7 +99,7 @@ pub fn fingerprint(state: &State, count: usize) -> u128 {
             it.heard_vouched,
             it.line,
             it.jumped_from_zero.into(),
-            0,
+            it.is_copy.into(),
             0,
             0,
             0,

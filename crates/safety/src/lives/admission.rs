@@ -3,15 +3,15 @@
 //! | Count | For | Needs |
 //! |---|---|---|
 //! | a | Any new life | `r` voters |
-//! | b | One that doubts | Every peer, and `r` that are not lost |
+//! | b | One that doubts, and is no copy | Every peer, and `r` that are not lost |
 //! | c | One that doubts, and has its operator's word | `n - f - 1` that vote or have a word |
 //!
 //! A whole store needs no report. It only hears from `n - f - 1` peers that they know of no higher claim, and so does an anchored
 //! process after a break in its hold on the row. That keeps a process that has been replaced from giving void votes.
 //!
 //! With no anchor, a long *pause* is a break, since a resumed snapshot of memory looks like one. Until peers have answered, the process
-//! signs nothing, and reports as one that doubts. Any of them that has followed its log further then exposes it. A claim that is
-//! not yet admitted ends at a pause, as at a restart.
+//! signs nothing, and answers as one that doubts, so that snapshots cannot clear each other. A restart changes none of that. Any peer
+//! that has followed its log further then exposes it. A claim that is not yet admitted ends at a pause, as at a restart.
 //!
 //! # Why b and c are safe
 //!
@@ -22,6 +22,8 @@
 //! A seat is *impaired* while a process that is not admitted runs there on an old or empty store, or beside another. If at most
 //! `f` are impaired at that moment, one honest signer of each event is not. It reports the lock, and later lives inherit its floors.
 //! That is only a sketch, and the model has broken several drafts of it. So change these counts only with the model.
+//!
+//! A restore from backups can impair any number of seats at once. But its files show that they are copies, so it is denied b.
 
 use crate::{Adopted, ImpossibleLock, Instant, Now, Safety};
 use lantern_protocol::{
@@ -256,6 +258,16 @@ impl Safety {
         self.lives.admission.paused_at
     }
 
+    /// The stage that it gives in a survey or a report. One that may be a snapshot vouches for nothing.
+    pub fn stage_for_peers(&self) -> LifeStage {
+        let stage = self.life_stage();
+        let was_paused = stage == LifeStage::Restarting && self.recovery.state.was_paused();
+        match was_paused || self.paused_at().is_some() {
+            true => stage.min(LifeStage::Doubting),
+            false => stage,
+        }
+    }
+
     /// Whether it has had a break, and too few peers have answered since.
     pub fn awaits_denials(&self) -> bool {
         self.lives.admission.is_after_break
@@ -432,6 +444,7 @@ impl Safety {
     fn has_everyone(&self, stages: &[LifeStage]) -> bool {
         let not_lost = stages.iter().filter(|&&stage| stage != LifeStage::Lost);
         self.is_doubting()
+            && !self.lives.own.is_copy
             && stages.len() + 1 >= self.network.size()
             && not_lost.count() >= reports_needed(&self.network)
     }

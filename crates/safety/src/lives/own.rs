@@ -43,6 +43,8 @@ pub(super) struct Own {
     word: Word,
     /// Whether records may have been lost since this process last ran on the store.
     is_cut: bool,
+    /// Whether the store's files are copies, as after a restore.
+    pub is_copy: bool,
     /// A hash of where it finds its anchor.
     pub anchors_address: u64,
     pub entropy: Digest,
@@ -63,6 +65,7 @@ impl Own {
 pub struct KeptLife {
     claim: Option<Life>,
     word: Word,
+    is_copy: bool,
 }
 
 /// What a position that its key has signed shows.
@@ -116,7 +119,7 @@ impl Safety {
         self.floor(self.me) > self.latest_life()
     }
 
-    pub(super) fn is_admitted(&self) -> bool {
+    pub(crate) fn is_admitted(&self) -> bool {
         self.life_stage() >= LifeStage::Restarting
     }
 
@@ -150,7 +153,7 @@ impl Safety {
 
     /// Ends a start, after any [doubt](Self::doubt_disk). One that lacks [its keeper](crate::Replay::has_its_keeper) must have doubted.
     pub fn judge_life(&mut self, is_copy: bool, word: Word) {
-        self.lives.own.word = word;
+        (self.lives.own.word, self.lives.own.is_copy) = (word, is_copy);
         let is_new = self.lives.own.state.keeper == Keeper::None;
         if is_copy || self.life_stage() == LifeStage::Lost {
             // Even if its log has jumped: the original may have been admitted in that life since, and step from there too.
@@ -182,11 +185,13 @@ impl Safety {
         KeptLife {
             claim: claim.as_ref().map(|claim| claim.statement),
             word: *word,
+            is_copy: self.lives.own.is_copy,
         }
     }
 
     /// Goes on with what this process `kept` before it loaded its store again, unless that was damaged meanwhile.
     pub fn resume_life(&mut self, kept: KeptLife) {
+        self.lives.own.is_copy |= kept.is_copy;
         if self.lives.own.is_cut || self.is_admitted() {
             return;
         }

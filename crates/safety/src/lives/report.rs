@@ -32,7 +32,7 @@ impl Safety {
         // It waits for the floor's record, so that no crash can lower the floor again.
         Ok(self.wal.hold(LifeReport {
             life: own,
-            stage: (self.paused_at()).map_or(stage, |_| stage.min(LifeStage::Doubting)),
+            stage: self.stage_for_peers(),
             floors: self.floors(),
             turn: self.closed_turn().max(self.last_ballot_turn()),
             roster: self.rosters.latest().cloned(),

@@ -9,8 +9,8 @@ use lantern_protocol::Position;
 pub struct RecoveryState {
     /// Its latest claim, or zero. Version 1 of the rules put a time here. It tells this log's positions from those of a log that was lost.
     pub(crate) incarnation: WallTime,
-    /// Only version 1 of the rules used this.
-    fence: WallTime,
+    /// [`PAUSED`] if there has been a pause since `end_at_restart` was set. Version 1 of the rules kept its fence here.
+    pause: u64,
     pub(crate) loss: Loss,
     /// During an ordinary restart or a pause: where the log ended. A second crash must not move this, or the records of the
     /// restart itself could hide that the disk is old.
@@ -41,7 +41,27 @@ impl Loss {
     }
 }
 
+/// No fence was ever so early, and release 0.3.0 passes over it.
+const PAUSED: u64 = 1;
+
 impl RecoveryState {
+    /// Sets `end_at_restart`, unless it is set.
+    pub(crate) fn note_end(&mut self, end: LogIndex) -> LogIndex {
+        if !self.is_restarting() {
+            self.pause = 0;
+        }
+        *self.end_at_restart.get_or_insert(end)
+    }
+
+    pub(crate) fn note_pause(&mut self) {
+        self.pause = PAUSED;
+    }
+
+    /// Whether it may be a snapshot, about which too few peers have answered.
+    pub(crate) fn was_paused(&self) -> bool {
+        self.is_restarting() && self.pause == PAUSED
+    }
+
     /// The incarnation of the log from this record on.
     pub fn incarnation(&self) -> WallTime {
         self.incarnation

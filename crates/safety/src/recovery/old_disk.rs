@@ -15,10 +15,11 @@ impl Safety {
         position <= self.recovery.signed_until || self.joined_at().is_some_and(is_since)
     }
 
-    /// Logs where a voter's log ends at a pause, as at a restart. A start would else take all that it logs meanwhile for signed.
+    /// Logs a pause, and where the log ends at it, as at a restart. A start would else take all that it logs meanwhile for signed.
     pub(crate) fn log_pause(&mut self) {
-        if self.joined_at().is_some() && !self.recovery.state.is_restarting() {
+        if self.is_admitted() && !self.recovery.state.was_paused() {
             self.note_end_at_restart();
+            self.recovery.state.note_pause();
             self.log_recovery_state();
         }
     }

@@ -176,6 +176,35 @@ fn two_old_disks_wait_for_the_other_voter_however_late_it_reports() {
     }
 }
 
+/// Bug KN1. Everyone who has signed a payment is restored from a backup, and nobody says so.
+#[test]
+fn copies_do_not_count_each_other_but_on_their_operators_word() {
+    let mut cluster = of_size(4);
+    cluster.run(30_000);
+    let backups = [0, 1, 2].map(|id| cluster.disk(id).clone());
+    pays_in_secret(&mut cluster, &[0, 1, 2], &[]);
+    for (id, backup) in (0..).zip(backups) {
+        cluster.roll_back_in_silence(id, backup);
+        cluster.copy_files(id);
+        reboot(&mut cluster, id);
+    }
+    cluster.heal();
+    none_joins(&mut cluster, 0..3);
+
+    // So it is that whole stores are moved together.
+    (0..3).for_each(|id| cluster.vouch_for_key(id));
+    all_join(&mut cluster, 0..4);
+}
+
+#[test]
+fn one_copy_joins_once_a_reboot_of_the_others_is_over() {
+    let mut cluster = of_size(4);
+    cluster.copy_files(0);
+    (0..4).for_each(|id| reboot(&mut cluster, id));
+    all_join(&mut cluster, 0..4);
+    bob_pays(&mut cluster, 0..4);
+}
+
 /// Two old disks among seven. Validator 2 is in their reach, and has the lock. It recovers needlessly, on its whole store.
 /// So over `f` seats have lost their memory at once, which is bug KN1.
 #[test]

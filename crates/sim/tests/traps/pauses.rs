@@ -1,7 +1,11 @@
 //! Bug V1a. With no anchor, a snapshot of memory is resumed. It looks like a pause, so only peers can tell.
 
 use super::{
-    amnesia::cannot_spend_again, anchors::bob_pays, keys::replace, lives::of_four, reboots::reboot,
+    amnesia::cannot_spend_again,
+    anchors::bob_pays,
+    keys::replace,
+    lives::of_four,
+    reboots::{reboot, spends_again},
     *,
 };
 use lantern_protocol::wire::{Reply, Request};
@@ -131,18 +135,65 @@ fn nor_does_it_count_as_a_voter_for_a_lost_disk() {
     assert!(!cluster.run_until(60_000, |it| it.is_voting(1)));
 }
 
-/// A true pause costs a round trip, even if all were paused together and one stays dark.
-#[test]
-fn a_true_pause_keeps_its_life_beside_a_dark_validator() {
-    let mut cluster = cluster();
+fn pause_together(cluster: &mut Cluster, paused: &[ValidatorId]) {
     cluster.run(1_000);
-    HONEST.iter().for_each(|&id| cluster.pause(id, 60_000));
-    cluster.run(60_000);
-    cluster.run(100);
-    cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), HONEST);
-    for &id in HONEST {
-        assert_eq!(cluster.count(id, Event::Paused), 1);
-        assert_eq!(cluster.count(id, Event::Joined), 1);
+    paused.iter().for_each(|&id| cluster.pause(id, 60_000));
+    cluster.run(60_100);
+}
+
+/// A true pause costs a round trip: for `f` beside a dark validator, and for any number if all answer.
+#[test]
+fn a_true_pause_keeps_its_life() {
+    for (mut cluster, paused) in [(cluster(), &HONEST[..1]), (honest_cluster(), ALL)] {
+        pause_together(&mut cluster, paused);
+        cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), HONEST);
+        for &id in paused {
+            assert_eq!(cluster.count(id, Event::Paused), 1);
+            assert_eq!(cluster.count(id, Event::Joined), 1);
+        }
+    }
+}
+
+#[test]
+fn more_than_f_that_were_paused_wait_for_a_dark_validator_or_their_operators_word() {
+    let mut cluster = cluster();
+    pause_together(&mut cluster, HONEST);
+    let is_cleared = |it: &Cluster| !it.validator(0).safety().awaits_denials();
+    assert!(!cluster.run_until(60_000, is_cleared));
+    HONEST.iter().for_each(|&id| cluster.vouch_for_disk(id));
+    HONEST.iter().for_each(|&id| joins(&mut cluster, id));
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Bug Z7000. Nobody lies. Validator 3 has missed the payment, and validator 2, which remembers it, is cut off.
+#[test]
+fn two_snapshots_do_not_clear_each_other() {
+    for restarts in [false, true] {
+        let mut cluster = honest_cluster();
+        cluster.run(1_000);
+        let images = [0, 1].map(|id| cluster.image(id));
+        cluster.isolate(3);
+        cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 100), HONEST);
+        cluster.run(60_000);
+
+        scatter(&mut cluster);
+        for (id, image) in (0..).zip(images) {
+            cluster.resume_image(id, image);
+            cluster.run(1_000);
+            if restarts {
+                cluster.crash(id);
+                cluster.start(id);
+            }
+        }
+        for (one, other) in [(0, 1), (0, 3), (1, 3)] {
+            cluster.mend(one, other);
+        }
+        cluster.run(30_000);
+        assert!(!spends_again(&mut cluster, &[0, 1, 3], &[]));
+
+        cluster.heal();
+        cluster.run(30_000);
+        assert!(!spends_again(&mut cluster, &[0, 1, 3], &[]));
     }
 }
 

@@ -53,10 +53,13 @@ impl Peer {
     }
 
     /// The claim to its life, if it has a life in which it reports. Life 0 has no claim.
-    pub fn claim(&self) -> Option<Option<Signed<Life>>> {
+    ///
+    /// One that was paused in life 0 answers like a doubter that has yet to claim. Once such claims `are_due`, it is taken for the first.
+    pub fn claim(&self, are_due: bool) -> Option<Option<Signed<Life>>> {
         match self.seen.as_ref()? {
             (LifeStage::Restarting, _) => None,
             (LifeStage::Voting, claim) => Some(claim.clone()),
+            (LifeStage::Doubting, None) if are_due => Some(None),
             (_, claim) => claim.clone().map(Some),
         }
     }
