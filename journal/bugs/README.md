@@ -1016,9 +1016,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5102](Z5102-an-open-stream-outlasts-a-new-key.md) | 3 | A stream that is open as a key changes takes a stale client's transfers, with no 426 | Open |
 | [Z5104](Z5104-nobody-gives-a-retired-short-key.md) | 3 | A new till cannot verify a short receipt that a retired key signed | Open |
 | [Z5105](Z5105-a-newcomer-is-accused.md) | 3 | A newcomer is shown as having signed twice if its predecessor did, and its own lie goes unrecorded | Open |
-| [Z5305](Z5305-revoke-on-an-unmounted-volume.md) | 3 | `roster revoke` succeeds while the store's volume is unmounted, and the draft then opens | Open |
-| [Z7043](Z7043-a-restore-brings-back-an-approval.md) | 3 | A backup that is put back with no `recover` brings back a revoked approval | Open |
-| [Z7047](Z7047-a-new-key-forgets-its-volume.md) | 3 | A new key that is made on the store's volume does not guard against its being unmounted | Open |
+| [Z5305](Z5305-revoke-on-an-unmounted-volume.md) | 3 | `roster revoke` succeeds while the store's volume is unmounted, and the draft then opens | Fixed |
+| [Z7043](Z7043-a-restore-brings-back-an-approval.md) | 3 | A backup that is put back with no `recover` brings back a revoked approval | Fixed |
+| [Z7047](Z7047-a-new-key-forgets-its-volume.md) | 3 | A new key that is made on the store's volume does not guard against its being unmounted | Fixed |
 | [Z5308](Z5308-a-retired-validator-asks-for-trust.md) | 3 | A retired validator tells its operator to run `lantern trust` | Open |
 | [Z5309](Z5309-a-newcomer-never-writes-its-vault.md) | 3 | A newcomer copies nothing to a new vault's folder, and fills up | Open |
 | [Z5106](Z5106-giving-way-to-a-dead-standby.md) | 3 | A validator gives way to a standby that is dead, until it is restarted | Open |
@@ -1068,6 +1068,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Open |
 | [Z7003](Z7003-a-restored-store-claims-its-anchor-again.md) | 2 | An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less | Open |
 | [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Fixed for restored files |
+| [Z7003](Z7003-a-restored-store-claims-its-anchor-again.md) | 2 | An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less | Fixed |
+| [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Open |
 | [Z6004](Z6004-a-hidden-payout-is-paid-twice.md) | 1 | After a loss and a contest, a withdrawal is paid twice, and a cancelled one is paid | Fixed |
 | [Z7025](Z7025-a-power-cut-leaves-zeros-in-the-send-log.md) | 1 | A power cut leaves a hole in the send log, and a later restore undoes what was shown | Fixed |
 | [Z5213](Z5213-a-reference-is-paid-twice.md) | 1 | `lantern pay --reference`, repeated, pays twice | Fixed |
@@ -1108,3 +1110,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5206](Z5206-a-till-never-follows-keys.md) | 3 | A browser till never follows a change of keys | Fixed |
 | [Z5902](Z5902-paid-before-looks-like-paid-twice.md) | 3 | A second device says a plain "Paid" for a request that the first has paid | Fixed |
 | [Z5903](Z5903-six-slips-of-the-browser-wallet.md) | 3 | Six smaller faults of the browser wallet | Fixed |
+| [Z7060](Z7060-a-standby-claims-before-it-has-caught-up.md) | 3 | A standby on a slow link claims its seat before it has caught up | Fixed |
+| [Z7062](Z7062-rows-under-no-heading-are-paid.md) | 1 | Rows that say `no` are paid if their column has no heading | Fixed |
+| [Z7066](Z7066-go-takes-latin-1.md) | 3 | The Go verifier takes JSON that is not UTF-8 | Fixed |
+| [Z7063](Z7063-a-newcomer-cannot-shorten-an-old-receipt.md) | 3 | A validator that began from a checkpoint gives no share for a receipt from before a change of keys, so with `f` down that cannot be shortened | Open |

@@ -10,6 +10,6 @@
 
 **The fix.** It claims once `r` voters answer, and their last position from its seat has stood still for a second.
 
-**The cost.** On an idle network a position stands still though its signer runs. A standby then benches that process for all its catching up, which widens [Z1672](Z1672-a-stray-start-stops-payments.md).
+**The cost.** On an idle network a position stands still though its signer runs, so a standby benched that process for all its catching up. We took that for a fair price. A tester showed worse, and the rule is now that of [Z7060](Z7060-a-standby-claims-before-it-has-caught-up.md).
 
 **The test** is `the_grace_runs_while_it_catches_up`, in `sim/tests/traps/graces.rs`. Before the fix it waited 9,556 ms after it had room to catch up.

@@ -11,7 +11,7 @@
 **The fix.** For a closed committee's receipt, a validator reads the entry that settled the slot from its log, and shares only if the transfer is the same: `serve::on_shorten`. The asker pays for that lookup.
 The permit to vote again would have needed no disk. But a validator has none after a restart, or if it had locked the loser, which is just this case. Deliveries are left alone, or true old receipts would fail.
 
-**The cost.** A true receipt from before a change of keys can be shortened only while a quorum remembers where its slot settled, which is for the latest few million slots. The long receipt still verifies.
+**The cost.** A true receipt from before a change of keys can be shortened only while a quorum remembers where its slot settled, which is for the latest few million slots, and not at all for one that began from a checkpoint ([Z7063](Z7063-a-newcomer-cannot-shorten-an-old-receipt.md)). The long receipt still verifies.
 
 **The shop's half.** A shop took the long receipt too. It now sets aside a closed committee's receipt for an invoice that was made after it learnt of the change, delivers it, and counts it once a read shows that the books lack so much.
 That costs such a payment about 4 s, and each write of invoices one query, once keys have changed. Older invoices and deposit links still take any committee's receipt. A read shows only a sum, so a true payment that every gateway hides could bear out a forged one.

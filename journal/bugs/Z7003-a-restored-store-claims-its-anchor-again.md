@@ -1,6 +1,6 @@
 # Z7003: An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less
 
-> 2027-01-10, `6b8a55a2`. Rank 2. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -12,6 +12,8 @@ With the default turn of 30 s and a tiny ledger, it cost one extra round: 30 s, 
 
 **Cause, as read.** `load` in `node/src/restore.rs` notes a copy at every load, until the validator has joined. `on_row` in `validator-rules/src/anchoring.rs` then makes the standing `Doubted`, though this process holds the row. So it watches its own row for 3 s, claims it, clears `is_reload`, and sits out the quarantine.
 
-**What might mend it.** Skip that doubt when `is_reload` is set and the row has this log's head. The first load has claimed the row already.
+**The fix.** `on_row` doubts a copy only at a process's first load, which claims the row for it. The simulator had told of a copy only at a start, and the node at every load, so no simulated run could meet this. They now agree.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/nodes/z7003_a_restored_store_claims_its_anchor_for_ever.py), which is expected to show it.
+**The cost.** None was found.
+
+**The test** is `a_restored_store_sits_out_one_quarantine_however_often_it_loads`, in `sim/tests/traps/graces.rs`. Before the fix it took 27,452 ms.

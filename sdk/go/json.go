@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf16"
+	"unicode/utf8"
 )
 
 // closed are the types that refuse a name which they do not have.
@@ -36,6 +37,9 @@ func parseJSON(text []byte, into any) error {
 			_, _ = binary.Decode(text, order, units) // The lengths match.
 			text = []byte(string(utf16.Decode(units)))
 		}
+	}
+	if !utf8.Valid(text) {
+		return errors.New("it is not UTF-8")
 	}
 	var whole json.RawMessage
 	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &whole); err != nil {

@@ -33,6 +33,9 @@ func (s spellings) play(t *testing.T, judge func([]byte) error) {
 			t.Errorf("with %s for %s it says: %v", e.To, e.From, err)
 		}
 	}
+	if judge([]byte(strings.Replace(s.Text, "{", "{\"note\":\"\xe9\",", 1))) == nil {
+		t.Error("it takes Latin-1") // Bug Z7066.
+	}
 	wide := utf16.Encode([]rune("\ufeff" + s.Text))
 	for _, marked := range [][]byte{
 		[]byte("\ufeff" + s.Text), need(binary.Append(nil, binary.LittleEndian, wide)), need(binary.Append(nil, binary.BigEndian, wide)),

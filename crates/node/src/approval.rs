@@ -1,10 +1,16 @@
 //! The draft that the operator approves. It is a file in the store's folder, so only whoever may write there can approve,
 //! and the admin port still only reads.
 
-use crate::{Config, Error, hub::Hub, system::halt};
-use lantern_net::{FileError, read_json_if_there, write_json};
+use crate::{Config, Error, hub::Hub, system::halt, volume};
+use lantern_net::{FileError, KeyFile, read_json_if_there, write_json};
 use lantern_protocol::{Roster, Verified, Verify as _};
-use std::{fs, io::ErrorKind, path::PathBuf, sync::Weak, time::Duration};
+use std::{
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    sync::Weak,
+    time::Duration,
+};
 
 /// How soon a running validator notices a change.
 const READ_EVERY: Duration = Duration::from_millis(250);
@@ -16,25 +22,35 @@ fn path(config: &Config) -> Result<PathBuf, Error> {
     }
 }
 
+/// As [`path`], for a command. A bare mount point is a folder too, and holds no approval.
+fn mounted_path(config: &Config) -> Result<PathBuf, Error> {
+    volume::check(config, &KeyFile::load(&config.key)?)?;
+    path(config)
+}
+
 /// Has the validator back `draft` in place of any other, whether it runs now or starts later.
 pub fn approve(config: &Config, draft: &Roster) -> Result<(), Error> {
-    Ok(write_json(&path(config)?, draft)?)
+    Ok(write_json(&mounted_path(config)?, draft)?)
 }
 
 /// Has the validator back no draft. Returns whether one was approved.
 pub fn revoke(config: &Config) -> Result<bool, Error> {
-    let path = path(config)?;
-    match fs::remove_file(&path) {
+    remove(config, &mounted_path(config)?)
+}
+
+fn remove(config: &Config, path: &Path) -> Result<bool, Error> {
+    match fs::remove_file(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-        removed => removed.map_err(|error| FileError::new(&path, error))?,
+        removed => removed.map_err(|error| FileError::new(path, error))?,
     }
     fs::File::open(&config.store)?.sync_all()?;
     Ok(true)
 }
 
-/// Drops the approval on a disk that has gone back. It may have been revoked since, and a roster cannot be undone.
+/// Drops the approval on a disk that may have gone back. It may have been revoked since, and a roster cannot be undone.
 pub(crate) fn void(config: &Config) {
-    if revoke(config).unwrap_or_else(|error| halt(error)) {
+    let removed = path(config).and_then(|path| remove(config, &path));
+    if removed.unwrap_or_else(|error| halt(error)) {
         tracing::warn!(
             "an old disk's approval of a roster does not count; approve the draft again if you still do"
         );

@@ -10,10 +10,12 @@ use std::{
 };
 
 /// Names the store's volume in the file of a new `key`, unless that would be missing with it.
+/// A key that is to replace another may be made on the volume, and then be moved to the other's place.
 pub fn note(config: &Config, key: &Path) -> Result<(), Error> {
     let (store, key) = (absolute(&config.store)?, absolute(key)?);
+    let places = [&key, &absolute(&config.key)?];
     let volume = store.ancestors().find(|it| is_mount_point(it));
-    if let Some(volume) = volume.filter(|it| !key.starts_with(it))
+    if let Some(volume) = volume.filter(|it| !places.iter().all(|place| place.starts_with(it)))
         && let Err(error) = KeyFile::set_volume(&key, volume)
     {
         // A key is often handed to a container read-only.

@@ -27,7 +27,7 @@ pub fn is_harmless(name: &str) -> bool {
     let rests = |list: &'static str| list.split(' ').filter_map(|it| name.strip_prefix(it));
     let identifies = |rest: &str| rest.is_empty() || rest == "name" || is_among(rest, NUMBER);
     [DETAIL, NOTE, OTHER].iter().any(|it| is_among(name, it))
-        || (identifies(name) && name != "code")
+        || (identifies(name) && !matches!(name, "" | "code"))
         || rests(THING).any(identifies)
         || rests(PARTY).any(|rest| identifies(rest) || is_among(rest, DETAIL))
 }

@@ -8,6 +8,7 @@ mod columns;
 mod cut;
 mod harmless;
 mod ignored;
+mod numbering;
 mod numbers;
 mod quotes;
 mod records;
@@ -29,6 +30,7 @@ use columns::Columns;
 use csv::ByteRecord;
 use cut::Above;
 use lantern_protocol::{Address, Invalid, Reference};
+use numbering::Numberings;
 use rayon::prelude::*;
 use records::{Records, is_blank};
 use std::{io::Read, path::Path};
@@ -74,7 +76,7 @@ pub fn read<T: Send>(
     let has_commas = records.separator == b',';
     let mut block = Vec::new();
     let mut rows = Vec::new();
-    let mut above = Above::default();
+    let (mut above, mut numberings) = (Above::default(), Numberings::of(&columns));
     loop {
         block.resize((rows.len() + 1).min(BLOCK), (0, ByteRecord::new()));
         let mut filled = 0;
@@ -83,6 +85,7 @@ pub fn read<T: Send>(
         {
             if !is_blank(record) {
                 check_form(&records, record, &columns, &mut above).with_context(|| place(at))?;
+                numberings.check(record).with_context(|| place(at))?;
                 *line = at;
                 filled += 1;
             }

@@ -53,6 +53,8 @@ pub enum Role {
     State,
     /// It names a person or a kind of card.
     Name,
+    /// It has no word for a heading, so it may only number the rows.
+    Numbering,
     /// It is [harmless](crate::harmless), unless a cell says otherwise.
     Text,
     /// Nobody but the user can say what it means.
@@ -96,6 +98,8 @@ impl Role {
             Self::Flag
         } else if name == "amountcents" || name == "amountincents" {
             Self::Cents
+        } else if name.is_empty() {
+            Self::Numbering
         } else if !is_harmless(&name) {
             Self::Unknown
         } else if NAME.split(' ').any(|it| name.ends_with(it)) || is_among(&name, INSTRUMENT) {
@@ -120,7 +124,7 @@ impl Role {
         money: Money<'_>,
     ) -> Result<()> {
         let asset = money.asset;
-        let word = plain(text);
+        let word = plain(text.trim_matches(|it: char| !it.is_alphanumeric()));
         let lower = text.to_lowercase();
         let unit = match self {
             Self::Waived => return Ok(()),

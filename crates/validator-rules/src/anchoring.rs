@@ -136,7 +136,8 @@ impl Anchoring {
             _ => restore.replay.judge(row.head()),
         };
         self.standing = self.standing.max(shown);
-        if restore.is_copy {
+        // At a reload, this process has claimed the row for that already.
+        if restore.is_copy && !self.is_reload {
             self.standing = self.standing.max(Standing::Doubted);
         }
 

@@ -106,6 +106,16 @@ async fn an_approval_outlasts_a_restart_and_not_a_restore() {
     cluster.reboot(&[0]);
     cluster.restart(&[0]).await;
     assert!(!approval.exists());
+    fs::write(&approval, &draft).unwrap();
+
+    // Bug Z7043. A copy of its files is put back, with no word.
+    cluster.kill(&[0]);
+    let copy = "mv store aside && cp -a aside store";
+    let mut shell = std::process::Command::new("sh");
+    let shell = shell.args(["-c", copy]).current_dir(cluster.path(0, ""));
+    assert!(shell.status().unwrap().success());
+    cluster.restart(&[0]).await;
+    assert!(!approval.exists());
     fs::write(&approval, draft).unwrap();
 
     cluster.kill(&[0]);

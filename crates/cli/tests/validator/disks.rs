@@ -284,9 +284,16 @@ async fn no_command_makes_or_marks_a_store_where_its_volume_is_not_mounted() {
     mount();
     assert!(cluster.lantern(0, "init").status.success());
 
+    // Bug Z7047.
+    let describe = "roster describe --new-key mnt/new.key";
+    let run = async || cluster.lantern(0, describe).status.success().then_some(());
+    eventually(describe, run).await;
+    let new_key = lantern_net::KeyFile::load(&point.join("new.key")).unwrap();
+    assert_eq!(new_key.volume(), Some(&*point));
+
     fs::remove_file(&point).unwrap();
     fs::create_dir(&point).unwrap();
-    for command in ["recover", "init", "trust", "trust --alone"] {
+    for command in ["recover", "init", "trust", "trust --alone", "roster revoke"] {
         let said = cluster.lantern(0, command).stderr;
         assert!(
             String::from_utf8_lossy(&said).contains("which is not mounted"),

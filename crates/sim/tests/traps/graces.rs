@@ -7,7 +7,7 @@ use super::{
     *,
 };
 use lantern_protocol::Millis;
-use lantern_validator_rules::Defences;
+use lantern_validator_rules::{Defences, DiskPressure};
 
 /// What the operator's guide gives a recovery.
 const RECOVERY: Millis = 10_000;
@@ -105,19 +105,52 @@ fn no_claim_gets_a_grace_while_no_quorum_votes() {
     votes_within(&mut cluster, 0, 4_000);
 }
 
+/// Bob pays twice a second for `span`, if the network `is_busy`.
+fn goes_on(cluster: &mut Cluster, span: Millis, is_busy: bool) {
+    for _ in 0..span / 500 {
+        is_busy.then(|| bob_pays(cluster, &[1, 2, 3]));
+        cluster.run(500);
+    }
+}
+
+/// Four validators that have settled a payment, and make no checkpoint soon.
+fn with_a_past() -> Cluster {
+    let mut cluster = Cluster::new(Founding::new(4, &[100, 100], Parameters::default()));
+    bob_pays(&mut cluster, HONEST);
+    cluster.run(2_000);
+    cluster
+}
+
 /// Bug Z5404. Validator 0 is too full to catch up for as long as a grace lasts.
 #[test]
 fn the_grace_runs_while_it_catches_up() {
-    let mut cluster = of_four();
-    bob_pays(&mut cluster, HONEST);
-    cluster.run(2_000);
+    let mut cluster = with_a_past();
     lose_store(&mut cluster, 0);
-    cluster.cramp(0, lantern_validator_rules::DiskPressure::Full);
-    cluster.run(RECOVERY);
+    cluster.cramp(0, DiskPressure::Full);
+    goes_on(&mut cluster, RECOVERY, true);
     assert_eq!(cluster.account(0, BOB).next, 0);
-    cluster.cramp(0, lantern_validator_rules::DiskPressure::Normal);
+    cluster.cramp(0, DiskPressure::Normal);
     votes_within(&mut cluster, 0, 2_000);
-    assert_eq!(cluster.account(0, BOB).next, 1);
+    assert!(cluster.account(0, BOB).next > 0);
+}
+
+/// Bug Z7060. The standby cannot catch up, and its first answers may be the last that it gets for a while.
+#[test]
+fn a_standby_that_is_behind_benches_no_running_validator() {
+    for (is_busy, is_cut_off) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = with_a_past();
+        let standby = cluster.add_twin(0);
+        cluster.wipe(standby);
+        cluster.start(standby);
+        cluster.cramp(standby, DiskPressure::Full);
+        cluster.run(700);
+        is_cut_off.then(|| cluster.isolate(standby));
+        goes_on(&mut cluster, 3_000, is_busy);
+        cluster.heal();
+        goes_on(&mut cluster, RECOVERY, is_busy);
+        assert_eq!(cluster.validator(standby).safety().life(), None);
+        assert!(cluster.is_voting(0));
+    }
 }
 
 /// Bug Z5301. Only the shunned seat has the last payment, and a recovery among four needs its report.
@@ -145,4 +178,18 @@ fn one_that_shuns_a_seat_still_recovers() {
         cluster.defend(0, defences);
         votes_within(&mut cluster, 0, RECOVERY + 1_000);
     }
+}
+
+/// Bug Z7003. It must install a checkpoint, and so load its store again, before it has joined.
+#[test]
+fn a_restored_store_sits_out_one_quarantine_however_often_it_loads() {
+    let mut cluster = super::anchors::anchored();
+    let backup = cluster.disk(0).clone();
+    cluster.crash(0);
+    prune(&mut cluster, &[1, 2, 3], 3);
+    cluster.roll_back(0, backup, true);
+    cluster.copy_files(0);
+    cluster.start(0);
+    votes_within(&mut cluster, 0, 2 * RECOVERY);
+    assert!(cluster.count(0, Event::Installed) > 0);
 }

@@ -52,8 +52,6 @@ fn names_numbers_and_notes_need_no_option() {
         "Memo",
         "Pay period",
         "ID",
-        "#",
-        "",
     ] {
         assert_eq!(
             payments(&with_column(heading, ["a7", ""])),
@@ -144,4 +142,29 @@ fn an_amount_that_is_padded_with_zeros_is_refused_whatever_marks_it_has() {
         payments("address;amount\nANN;0,250\n").unwrap()[0].amount,
         25
     );
+}
+
+/// Bug Z7062. A sheet's checkboxes often have no heading.
+#[test]
+fn a_column_with_no_word_for_a_heading_may_only_number_the_rows() {
+    for heading in ["", "#", "?", "*"] {
+        for numbers in [["0", "1"], ["1", "2"], ["7.", "8."], ["5", "0"], ["", ""]] {
+            assert_eq!(payments(&with_column(heading, numbers)), Ok(clean()));
+        }
+        for cells in [
+            ["TRUE", "FALSE"],
+            ["x", ""],
+            ["1", "0"],
+            ["1", "1"],
+            ["1", ""],
+            ["", "1"],
+        ] {
+            let text = with_column(heading, cells);
+            assert!(payments(&text).expect_err(&text).contains("column 1"));
+        }
+    }
+    for note in ["CANCELLED!", "**void**", "<paid>"] {
+        let said = payments(&with_column("notes", ["", note])).expect_err(note);
+        assert!(said.contains("line 3"), "{said}");
+    }
 }

@@ -18,8 +18,8 @@ use lantern_safety::{Instant, Lodging, NotAdopted, ReportQuestion};
 pub(super) struct Peer {
     /// What it was last asked to lodge.
     lodging: Lodging,
-    /// The id under which that awaits an answer. One that is sent again keeps it, so a slow answer still counts.
-    awaited: Option<u64>,
+    /// The id under which that awaits an answer, and since when. One that is sent again keeps those, so a slow answer still counts.
+    awaited: Option<(u64, Instant)>,
     survey_at: Instant,
     /// When the last break was. Peers hang up on a process that is paused, so its first questions are lost with those links.
     break_at: Option<Instant>,
@@ -83,22 +83,27 @@ impl Peer {
         if now >= self.survey_at {
             let since_break = self.break_at.map_or(FIRST_RETRY, |at| now - at);
             self.survey_at = now + since_break.clamp(REPORT_INTERVAL / 10, FIRST_RETRY);
-            let id = self.awaited.get_or_insert_with(|| net.new_id());
+            let (id, _) = self.awaited.get_or_insert_with(|| (net.new_id(), now));
             // A lodging holds our claim only once that is durable.
             net.ask_at_once(replica, peer, *id, lodging.request());
         }
     }
 
-    /// Returns the lodging that `survey` answers, if it is awaited.
-    pub fn on_survey(&mut self, peer: ValidatorId, id: u64, survey: &Survey) -> Option<Lodging> {
+    /// Returns the lodging that `survey` answers, if it is awaited, and when that was first sent.
+    pub fn on_survey(
+        &mut self,
+        peer: ValidatorId,
+        id: u64,
+        survey: &Survey,
+    ) -> Option<(Lodging, Instant)> {
         let is_own = survey.claim.iter().all(|claim| claim.signer == peer);
-        self.awaited.take_if(|asked| *asked == id && is_own)?;
+        let (_, asked_at) = self.awaited.take_if(|(asked, _)| *asked == id && is_own)?;
         self.seen = Some((survey.stage, survey.claim.clone()));
         self.is_suspicious = false;
         if survey.stage != LifeStage::Lost {
             self.target.get_or_insert((survey.position, self.survey_at));
         }
-        Some(self.lodging.clone())
+        Some((self.lodging.clone(), asked_at))
     }
 
     /// Catches up with its feed. Nothing but speed, and the promise to catch up before voting, rests on that.
