@@ -16,10 +16,8 @@ So the standby went on recovering by version 1's rules, which its peers had left
 
 ## The fix
 
-Since [version 1 is deleted](../decisions/deleting-version-1.md), an empty store does not start on such a folder, and says to run `lantern roster fetch`. A store that has seen version 2 open starts on any folder, and may then turn out to have lost its log. So a validator whose chain does not reach version 2 also asks its peers for rosters.
-
-**Cost.** One question to each peer, until one answers.
+Since [version 1 is deleted](../decisions/deleting-version-1.md), an empty store does not start on such a folder, and says to run `lantern roster fetch`. A store that has seen version 2 open starts on any folder, and recovers by lineups, whose reports bring the roster. We first also had it ask for rosters, but the trap passed without that.
 
 ## Tests
 
-`an_empty_standby_whose_folder_lacks_the_roster_asks_for_it`, in [`traps/switched.rs`](../../crates/sim/tests/traps/switched.rs), and the refusals in [`old_stores.rs`](../../crates/cli/tests/validator/old_stores.rs).
+`an_empty_standby_whose_folder_lacks_the_roster_learns_it`, in [`traps/switched.rs`](../../crates/sim/tests/traps/switched.rs), and the refusals in [`old_stores.rs`](../../crates/cli/tests/validator/old_stores.rs).

@@ -33,12 +33,7 @@ impl Rostering {
 
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net) {
         let approved = self.approved.as_ref();
-        // A chain that is still below version 2 lacks the roster that opened that.
-        let rosters = replica.safety().rosters();
-        if approved.is_none()
-            && rosters.latest().is_none()
-            && rosters.protocol() >= Protocol::LINEUPS
-        {
+        if approved.is_none() && replica.safety().rosters().latest().is_none() {
             return;
         }
 

@@ -63,7 +63,7 @@ fn only_the_stronger_word_counts_for_such_a_store() {
 
 /// Bug Z4780. Peers dial only the seat's own address.
 #[test]
-fn an_empty_standby_whose_folder_lacks_the_roster_asks_for_it() {
+fn an_empty_standby_whose_folder_lacks_the_roster_learns_it() {
     let mut cluster = switched();
     cluster.crash(0);
     let standby = cluster.add_twin(0);
