@@ -31,6 +31,32 @@ fn no_id_is_paid_again_without_its_payers_word() {
     assert_eq!(net.balance(bob), before + 507);
 }
 
+/// Z7061.
+#[test]
+fn no_id_is_paid_again_in_another_spelling() {
+    let net = Net::start("");
+    let bob = net.address("bob");
+    fs::write(net.path("wages.csv"), format!("{bob},1\n{bob},2\n")).unwrap();
+    let [pay, payout] = [format!("pay {bob} 5"), "payout wages.csv".into()];
+    net.run(&format!("{pay} --id Caf\u{e9}")).ok();
+    net.run(&format!("{payout} --id May")).ok();
+
+    let net = net.founded_again();
+    let before = net.balance(bob);
+    for (command, id) in [(&pay, "caf\u{e9}"), (&pay, "Cafe\u{301}"), (&payout, "may")] {
+        let refusal = net
+            .run(&format!("{command} --id {id}"))
+            .fails("founded again");
+        assert_eq!(refusal["code"], "unsure");
+    }
+    assert_eq!(net.balance(bob), before);
+    for word in ["--not-paid-before", ""] {
+        net.run(format!("{pay} --id caf\u{e9} {word}").trim()).ok();
+        net.run(format!("{payout} --id may {word}").trim()).ok();
+    }
+    assert_eq!(net.balance(bob), before + 800);
+}
+
 /// A keyring whose hook refuses Bob's deposits.
 async fn keyring(net: &Net, phrase: &Phrase) -> Keyring {
     let client = net

@@ -1,7 +1,11 @@
 //! Paying: look in the outbox, read the account, do what the rules say, and again until the payment is decided.
 
 use super::{Keyring, Screened, outbox};
-use crate::{Client, Error, Fate, Hint, Payment, Rows, Wallet, format_money, wallet::bundle};
+use crate::{
+    Client, Error, Fate, Hint, Payment, Rows, Wallet, format_money,
+    former::{self, Chooser},
+    wallet::bundle,
+};
 use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{
     Address, MAX_BATCH, SecretKey, SignedTransfer, Slot, Transfer, Verify as _, api::Code,
@@ -395,7 +399,7 @@ impl Payer<'_> {
         }
         if !self.keyring.not_paid_before {
             let folder = self.keyring.shared.lent.with_file_name("");
-            crate::former::check_unpaid(&folder, network, [&id].into_iter()).await?;
+            former::check_unpaid(&folder, network, [&id].into_iter(), Chooser::Program).await?;
         }
         let payout = Screened::Payout {
             account,

@@ -12,7 +12,11 @@ use super::{
     sync::Synced,
     till::AtTill,
 };
-use crate::{Error, Hint, format_money, keyring};
+use crate::{
+    Error, Hint, format_money,
+    former::{self, Chooser},
+    keyring,
+};
 use lantern_protocol::{Address, MAX_RUN, Network, SignedTransfer, Transfer};
 use lantern_wallet_rules::{is_marker, names_nothing, nonce, order_of};
 use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
@@ -110,7 +114,8 @@ impl Wallet {
 
         if !self.not_paid_before {
             let keys = new.iter().filter_map(|payment| payment.key.as_ref());
-            crate::former::check_unpaid(&self.folder, self.client.network(), keys).await?;
+            former::check_unpaid(&self.folder, self.client.network(), keys, Chooser::Program)
+                .await?;
         }
 
         let checked = synced.as_ref().map(|synced| synced.settled);

@@ -9,7 +9,10 @@ use super::{
     paid::{Unnamed, lookup, unsigned},
     spelling::{Search, folded, is_blank, search},
 };
-use crate::{Error, UnpaidRows};
+use crate::{
+    Error, UnpaidRows,
+    former::{self, Chooser},
+};
 use lantern_protocol::{Address, Reference};
 use lantern_wallet_rules::{
     Asked, Earlier, Likeness, calls_off, contents, names_nothing, order_of, stamp,
@@ -26,6 +29,11 @@ pub fn payout_key(id: &str, row: usize) -> String {
 /// The id of the payout that has a row with this `key`.
 pub(super) fn payout_of(key: &str) -> Option<&str> {
     Some(key.strip_prefix(PAYOUT)?.rsplit_once('/')?.0)
+}
+
+/// The id of the payout whose first row has this `key`.
+pub(crate) fn begun_payout(key: &str) -> Option<&str> {
+    key.strip_prefix(PAYOUT)?.strip_suffix("/1")
 }
 
 /// The ids of the payouts for which one of `transfers` has the stamp of a `beaten` row, and pays something else.
@@ -162,11 +170,15 @@ impl Wallet {
         let Some(key) = payment.key.clone().filter(|_| !self.not_paid_before) else {
             return Ok(());
         };
+        let asked = payment.clone();
+        if (self.transact(move |books| lookup(&books, &asked)).await?).is_some() {
+            return Ok(());
+        }
+        let (folder, network) = (&self.folder, self.client.network());
+        former::check_unpaid(folder, network, [&key].into_iter(), Chooser::Person).await?;
+
         let (payment, sender) = (payment.clone(), self.address());
         self.transact(move |books| {
-            if lookup(&books, &payment)?.is_some() {
-                return Ok(());
-            }
             let (keys, wanted) = (
                 books.keys_paying(payment.recipient, payment.amount)?,
                 folded(&key),
@@ -237,10 +249,7 @@ pub(super) fn check_renamed(
 
 /// Fails if `key` would begin a payout that this folder has under another spelling.
 pub(super) fn check_first_row(books: &Transaction<'_>, key: &str) -> Result<(), Error> {
-    let Some(id) = key
-        .strip_prefix(PAYOUT)
-        .and_then(|it| it.strip_suffix("/1"))
-    else {
+    let Some(id) = begun_payout(key) else {
         return Ok(());
     };
     let stems = books.key_stems(PAYOUT)?;
