@@ -127,7 +127,13 @@ fn sign(args: &Sign, out: Output) -> Result<()> {
     }
     keep(file, &args.out)?;
     let count = args.accounts.unwrap_or(1);
-    let text = format!("Wrote {count} signatures to {}.", args.out.display());
+    let mut text = format!("Wrote {count} signatures to {}.", args.out.display());
+    let tidy = Challenge::tidy(&args.challenge);
+    if tidy != args.challenge {
+        text += &format!(
+            "\nThe words were tidied. An auditor on release 0.3.0 must give them as:\n{tidy}"
+        );
+    }
     out.print(&json!({ "accounts": count }), text);
     Ok(())
 }
@@ -192,11 +198,10 @@ fn verify(args: &Verify, out: Output) -> Result<()> {
     let is_proved = |listing: &Listing| args.challenge.is_some() && listing.1.is_some();
     if let Some(words) = &args.challenge {
         let bar = out.progress("checking", reserves.accounts.len() as u64);
-        let challenges = [Challenge::new, Challenge::verbatim].map(|of| of(&network, words));
+        let challenge = Challenge::new(&network, words);
         let check = |some: &[_]| {
             bar.inc(some.len() as u64);
-            let forged = challenges[0].first_forged(some)?;
-            challenges[1].first_forged(some).and(Some(forged))
+            challenge.first_forged(some)
         };
         if let Some(forged) = reserves.accounts.par_chunks(MAX_BATCH).find_map_any(check) {
             bail!("{forged} did not sign these very words, so control is NOT proved");

@@ -21,42 +21,62 @@ const MAGIC: &[u8] = b"lantern reserves 1\n";
 
 /// An auditor's words, which an account signs to show that its key is at hand.
 #[derive(Clone, Copy, Debug)]
-pub struct Challenge([u8; 64]);
+pub struct Challenge {
+    /// For the [tidy](Self::tidy) text.
+    tidy: [u8; 64],
+    /// For the text as it came, which is what release 0.3.0 signs.
+    verbatim: [u8; 64],
+}
 
 impl Challenge {
     /// The challenge that has this `text`, on `network`. Texts that look the same are one challenge, whatever their line ends,
     /// their spacing and the encoding of their accents.
     pub fn new(network: &Network, text: &str) -> Self {
-        let marks = text.chars().filter(|c| c.is_whitespace() || !is_blank(*c));
-        let text = String::from_iter(marks.nfc());
-        Self::verbatim(network, &Vec::from_iter(text.split_whitespace()).join(" "))
+        Self {
+            tidy: Self::verbatim(network, &Self::tidy(text)).tidy,
+            ..Self::verbatim(network, text)
+        }
     }
 
     /// The one that has just these bytes, as release 0.3.0 signed it.
     pub fn verbatim(network: &Network, text: &str) -> Self {
         let bytes = [network.id().0, Digest::of(&[text.as_bytes()]).0].concat();
-        Self(bytes.try_into().expect("it is two hashes"))
+        let verbatim = bytes.try_into().expect("it is two hashes");
+        Self {
+            tidy: verbatim,
+            verbatim,
+        }
+    }
+
+    /// The spelling of `text` that is signed.
+    pub fn tidy(text: &str) -> String {
+        let marks = text.chars().filter(|c| c.is_whitespace() || !is_blank(*c));
+        Vec::from_iter(String::from_iter(marks.nfc()).split_whitespace()).join(" ")
     }
 
     /// What an account signs.
     pub fn signable(&self) -> Signable {
-        Signable::new(DOMAIN, &self.0)
+        Signable::new(DOMAIN, &self.tidy)
     }
 
-    /// The first of `accounts` that has a signature, and a wrong one.
+    /// The first of `accounts` that has a signature, and one that is wrong for both spellings.
     pub fn first_forged(&self, accounts: &[Listing]) -> Option<Address> {
-        let is_good = |accounts: &[Listing]| {
+        let all_signed = |accounts: &[Listing], message: &[u8; 64]| {
             let claims = accounts.iter().filter_map(|(signer, signature)| {
                 Some(Claim {
                     signer,
-                    message: &self.0,
+                    message,
                     signature: signature.as_ref()?,
                 })
             });
             Backend::default().verify(DOMAIN, &Vec::from_iter(claims))
         };
-        let bad = accounts.chunks(MAX_BATCH).find(|some| !is_good(some))?;
-        Some(bad.chunks(1).find(|one| !is_good(one)).unwrap_or(bad)[0].0)
+        let is_bad =
+            |some: &&[Listing]| !all_signed(some, &self.tidy) && !all_signed(some, &self.verbatim);
+        // A batch may be bad only because it mixes the spellings.
+        let suspects = accounts.chunks(MAX_BATCH).filter(is_bad);
+        let forged = suspects.flat_map(|some| some.chunks(1)).find(is_bad)?;
+        Some(forged[0].0)
     }
 }
 

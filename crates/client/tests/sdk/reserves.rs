@@ -141,6 +141,18 @@ fn words_that_look_the_same_are_one_challenge() {
     assert_ne!(bytes("Caf\u{e9} 1"), bytes("Caf\u{e9}1"));
 }
 
+/// Z7065.
+#[test]
+fn each_signature_may_be_of_either_release() {
+    let (network, words) = (Fake::new().network, "Harbor,\n2027");
+    let [new, old] = [Challenge::new, Challenge::verbatim].map(|of| of(&network, words));
+    let signed = |it: Challenge, seed| (key(seed).address(), Some(it.signable().sign(&key(seed))));
+    let mut accounts = [signed(old, 1), signed(new, 2), listing(3)].repeat(MAX_BATCH / 3 + 2);
+    assert_eq!(new.first_forged(&accounts), None);
+    accounts.push(signed(Challenge::new(&network, "Harbor, 2026"), 4));
+    assert_eq!(new.first_forged(&accounts), Some(key(4).address()));
+}
+
 /// Z6007. With one key replaced, an honest validator has still signed.
 #[test]
 fn a_proof_that_retired_keys_could_have_forged_shows_nothing() {
