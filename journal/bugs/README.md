@@ -1114,3 +1114,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7062](Z7062-rows-under-no-heading-are-paid.md) | 1 | Rows that say `no` are paid if their column has no heading | Fixed |
 | [Z7066](Z7066-go-takes-latin-1.md) | 3 | The Go verifier takes JSON that is not UTF-8 | Fixed |
 | [Z7063](Z7063-a-newcomer-cannot-shorten-an-old-receipt.md) | 3 | A validator that began from a checkpoint gives no share for a receipt from before a change of keys, so with `f` down that cannot be shortened | Open |
+| [Z7061](Z7061-a-retyped-id-is-paid-after-founding.md) | 1 | After founding again, an id in another case is paid again | Fixed |
+| [Z7064](Z7064-a-live-backup-spoils-the-merge.md) | 3 | A sound live backup makes the merge incomplete | Fixed |
+| [Z7065](Z7065-two-releases-sign-one-challenge.md) | 3 | A challenge that two releases signed is not proved | Fixed |

@@ -10,6 +10,6 @@
 
 **The fix.** Every byte of a segment must be in a whole record or in its table. A log must run from its store's `base` to its watermark, and a store must have both. Whatever does not is named, and the result is incomplete.
 
-**What it cost.** A torn last record is named too, though it was never durable: in a live backup it cannot be told from damage. And one damaged store makes the result incomplete beside whole ones, until it is left out.
+**What it cost.** A torn last record was named too, until [Z7064](Z7064-a-live-backup-spoils-the-merge.md). And one damaged store makes the result incomplete beside whole ones, until it is left out.
 
 **Its test** is `a_store_that_has_lost_anything_is_not_called_whole`, in [`cases.rs`](../../crates/remains/tests/remains/cases.rs), and [the seeded test](../../crates/remains/tests/remains/seeded.rs).

@@ -139,6 +139,40 @@ async fn a_bad_bit_below_the_checkpoint_of_a_short_log_takes_no_recovery() {
     cluster.assert_settled(&[0, 1, 2], paid + 1).await;
 }
 
+/// The guide's lines, for validator 0.
+fn guides_backup(cluster: &Cluster) -> String {
+    let guide = include_str!("../../../../docs/operating.md");
+    let block = guide.split("\n\n").find(|it| it.contains("cp -al"));
+    let home = cluster.path(0, "").display().to_string();
+    (block.unwrap().replace("/var/lib/lantern", &home)).replace("/mnt/backups", &home)
+}
+
+fn succeeds_in(folder: &Path, lines: &str) -> bool {
+    let mut shell = std::process::Command::new("sh");
+    let status = shell.args(["-c", lines]).current_dir(folder).status();
+    status.unwrap().success()
+}
+
+/// Z7064. This plays a `tar` that reads the segments, and only after more payments the watermark.
+#[tokio::test]
+async fn the_guides_backup_under_load_leaves_a_merge_in_no_doubt() {
+    let mut cluster = Cluster::with(u64::MAX, |_| {}).await;
+    let (block, home) = (guides_backup(&cluster), cluster.path(0, ""));
+    cluster.pay(&ALL, &cluster.run(1, 0..3, 1)).await;
+    assert!(succeeds_in(
+        &home,
+        &format!("tar() {{ cp -a .linked ../backup; exit; }}\n{block}")
+    ));
+    cluster.pay(&ALL, &cluster.run(2, 0..3, 1)).await;
+    cluster.kill(&ALL);
+    assert!(succeeds_in(
+        &home,
+        "cp store/.linked/log/watermark backup/log && rm -r store/.linked"
+    ));
+    let merged = merge(&cluster, "store backup");
+    assert_eq!(merged.said["found"]["unread"], serde_json::json!([]));
+}
+
 /// Z1448. The guide's own lines are run twice, and the first time are killed in `tar`.
 #[tokio::test]
 async fn the_guides_backup_is_whole_after_one_that_was_interrupted() {
@@ -146,24 +180,8 @@ async fn the_guides_backup_is_whole_after_one_that_was_interrupted() {
         config.disk_budget_mib = NonZeroU32::new(4).unwrap()
     })
     .await;
-    let guide = include_str!("../../../../docs/operating.md");
-    let block = guide
-        .split("\n\n")
-        .find(|it| it.contains("cp -al"))
-        .unwrap();
-    let home = cluster.path(0, "").display().to_string();
-    let block = block
-        .replace("/var/lib/lantern", &home)
-        .replace("/mnt/backups", &home);
-    let shell = |lines: &str| {
-        let mut shell = std::process::Command::new("sh");
-        shell
-            .args(["-c", lines])
-            .current_dir(&home)
-            .status()
-            .unwrap()
-            .success()
-    };
+    let (block, home) = (guides_backup(&cluster), cluster.path(0, ""));
+    let shell = |lines: &str| succeeds_in(&home, lines);
     assert!(!shell(&format!("tar() {{ exit 9; }}\n{block}")));
     for start in [0, 1_000, 2_000] {
         cluster

@@ -13,7 +13,7 @@ use std::{fs, num::NonZeroU32, process::Output};
 
 /// What `genesis balances` said and wrote.
 pub struct Merged {
-    said: Value,
+    pub said: Value,
     rows: String,
 }
 
@@ -112,7 +112,6 @@ async fn two_stores_and_a_shops_receipt_found_a_network_that_has_every_payment()
     let unfinished = &merged.said["found"]["unfinished"];
     assert!(!merged.is_whole() && *unfinished == serde_json::json!([voted.transfer()]));
     save(&cluster, "voted.json", &[voted]);
-    assert!(merge(&cluster, "store ../1/store shop.json voted.json").is_whole());
     assert!(merged.said["found"]["checkpoint"].as_u64() >= Some(checkpoint));
     assert_eq!(merged.transfers(), paid + 4);
     let expected = [
@@ -127,6 +126,18 @@ async fn two_stores_and_a_shops_receipt_found_a_network_that_has_every_payment()
         merge(&cluster, "shop.json ../1/store store store").rows,
         merged.rows
     );
+
+    let whole = merge(&cluster, "store ../1/store shop.json voted.json");
+    assert!(whole.is_whole());
+    assert_eq!(whole.transfers(), paid + 5);
+    let expected = [
+        BALANCE + paid + 31,
+        BALANCE - paid,
+        BALANCE - 37,
+        BALANCE + 7,
+        BALANCE - 1,
+    ];
+    assert_eq!([0, 1, 2, 5, 9].map(|it| whole.balance(it)), expected);
 
     let succeeds = |command: &str| {
         let output = cluster.lantern(0, command);

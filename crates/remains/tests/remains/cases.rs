@@ -169,6 +169,28 @@ fn a_store_that_has_lost_anything_is_not_called_whole() {
     }
 }
 
+/// Z7064.
+#[test]
+fn only_a_record_beyond_the_watermark_may_be_torn() {
+    let mut world = World::new();
+    world.pay(0, 1, 100);
+    let log = world.whole_store("store", true).join("log");
+    let segments = files(&log)
+        .into_iter()
+        .filter(|it| it.extension().is_some_and(|it| it == "log"));
+    let last = segments.max().unwrap();
+    let whole = fs::read(&last).unwrap();
+    let record = [&100u32.to_le_bytes()[..], &[7; 104]].concat();
+    for written in [1, 8, 107] {
+        fs::write(&last, [&whole, &record[..written]].concat()).unwrap();
+        assert!(is_exact(&world, &["store"]), "{written}");
+    }
+    for damaged in [&[&whole[..], &record].concat(), &whole[..whole.len() - 1]] {
+        fs::write(&last, damaged).unwrap();
+        assert!(doubts(&world, &["store"]).contains("not all whole records"));
+    }
+}
+
 /// Z5601.
 #[test]
 fn every_file_is_counted_or_named() {

@@ -55,29 +55,38 @@ impl LogRemains {
             span: *firsts.first().unwrap_or(&0)..*firsts.last().unwrap_or(&0),
             damage: Vec::new(),
         };
-        for first in firsts {
+        let watermark = folder.join(WATERMARK);
+        let synced = match file::read_checked(&watermark).map(<[u8; 8]>::try_from) {
+            Ok(Ok(synced)) => Some(u64::from_le_bytes(synced)),
+            _ => None,
+        };
+        for &first in &firsts {
+            let may_tear_from = synced.filter(|_| firsts.last() == Some(&first));
             let path = segment::path(folder, first);
             let read = fs::read(&path).map_err(LogDamage::Unreadable);
-            if let Err(damage) = read.and_then(|bytes| log.add(first, &bytes, &mut each)) {
+            if let Err(damage) =
+                read.and_then(|bytes| log.add(first, &bytes, may_tear_from, &mut each))
+            {
                 log.damage.push((path, damage));
             }
         }
 
-        let watermark = folder.join(WATERMARK);
-        match file::read_checked(&watermark).map(<[u8; 8]>::try_from) {
-            Ok(Ok(synced)) => log.span.end = log.span.end.max(u64::from_le_bytes(synced)),
-            _ => log.damage.push((watermark, LogDamage::NoWatermark)),
+        match synced {
+            Some(synced) => log.span.end = log.span.end.max(synced),
+            None => log.damage.push((watermark, LogDamage::NoWatermark)),
         }
         let gone = log.span.end - log.span.start - log.records.len() as u64;
         (log.damage).extend((gone > 0).then(|| (folder.to_owned(), LogDamage::Gone(gone))));
         Ok(log)
     }
 
-    /// Takes all the whole records of a segment, even if it fails.
+    /// Takes all the whole records of a segment, even if it fails. A record from the index `may_tear_from` on was not yet
+    /// synced, so a crash or a copy may have caught only its beginning.
     fn add(
         &mut self,
         first: u64,
         bytes: &[u8],
+        may_tear_from: Option<u64>,
         each: &mut impl FnMut(u64, &[u8]),
     ) -> Result<(), LogDamage> {
         let mut overlaps = false;
@@ -91,7 +100,9 @@ impl LogRemains {
         }
         let offsets = segment::offsets(bytes, first);
         let end = offsets[offsets.len() - 1];
-        match segment::table(&offsets).starts_with(&bytes[end as usize..]) {
+        let (rest, next) = (&bytes[end as usize..], first + (offsets.len() - 1) as u64);
+        let is_torn = || may_tear_from.is_some_and(|it| next >= it) && segment::is_torn(rest, next);
+        match segment::table(&offsets).starts_with(rest) || is_torn() {
             false => Err(LogDamage::Bytes(end)),
             true if overlaps => Err(LogDamage::Overlap),
             true => Ok(()),
