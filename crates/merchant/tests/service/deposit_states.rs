@@ -327,22 +327,21 @@ async fn health_fails_while_a_deposit_has_waited_a_minute() {
     eventually(async || (shop.text("/health").await == "ok\n").then_some(())).await;
 }
 
-/// Z5607. With a page at a time, the others pass only once the first question has timed out, and been asked again.
+/// Z5607. The others pass while the very same questions are still open.
 #[tokio::test]
 async fn a_question_that_hangs_holds_up_no_other() {
     let (shop, screen) = Shop::screened(1_000, &[(500, Hang)]).await;
     let hanging = [shop.withdraw("hangs", 500).await, shop.deposit(500).await];
-    for path in &hanging {
-        screen.has_been_asked(path, 1).await;
-    }
     // A slow machine may time a question out, but not during each of these.
     let mut has_passed = false;
     for amount in 100..103 {
+        eventually(async || (screen.in_hand() == 2).then_some(())).await;
         let before = hanging.each_ref().map(|it| screen.words_on(it).len());
         shop.paid(&amount.to_string(), amount).await;
         shop.assert_told(&shop.deposit(amount).await, &[RECEIVED])
             .await;
-        has_passed |= hanging.each_ref().map(|it| screen.words_on(it).len()) == before;
+        let after = hanging.each_ref().map(|it| screen.words_on(it).len());
+        has_passed |= screen.in_hand() == 2 && after == before;
     }
     assert!(has_passed);
 }

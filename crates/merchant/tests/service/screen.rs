@@ -77,8 +77,9 @@ impl Screen {
         )
     }
 
-    pub async fn has_been_asked(&self, path: &str, times: usize) {
-        eventually(async || (self.words_on(path).len() >= times).then_some(())).await;
+    /// How many questions it has in hand. One that the service gives up on is dropped.
+    pub fn in_hand(&self) -> usize {
+        self.words.receiver_count()
     }
 }
 
