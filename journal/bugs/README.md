@@ -1032,7 +1032,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5006](Z5006-a-hung-gateway-costs-five-seconds.md) | 3 | One hung gateway costs each payment 4 to 6 s, if the account is on two devices | Open |
 | [Z5007](Z5007-a-dead-indexer-holds-up-a-keyring.md) | 3 | One dead indexer holds up a restored keyring for over 30 s | Fixed |
 | [Z7021](Z7021-a-failed-hsm-keeps-the-lead.md) | 2 | A shop's instance whose HSM has failed keeps the lead, so no payout goes | Open |
-| [Z7045](Z7045-ready-while-it-refuses-every-write.md) | 3 | A shop's `/ready` can be 200 while it refuses every write | Open |
 | [Z7046](Z7046-an-archive-misses-receipts-in-silence.md) | 3 | An archive that has missed receipts does not say so | Open |
 | [Z7048](Z7048-two-users-cannot-share-a-vault.md) | 3 | Validators that run as different users cannot share a vault's folder, and one fills up | Open |
 | [Z7042](Z7042-one-key-for-every-bucket.md) | 3 | An indexer uses one pair of keys for every bucket, even a public one | Open |
@@ -1117,3 +1116,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7061](Z7061-a-retyped-id-is-paid-after-founding.md) | 1 | After founding again, an id in another case is paid again | Fixed |
 | [Z7064](Z7064-a-live-backup-spoils-the-merge.md) | 3 | A sound live backup makes the merge incomplete | Fixed |
 | [Z7065](Z7065-two-releases-sign-one-challenge.md) | 3 | A challenge that two releases signed is not proved | Fixed |
+| [Z7045](Z7045-ready-while-it-refuses-every-write.md) | 3 | A shop's `/ready` can be 200 while it refuses every write | Fixed |

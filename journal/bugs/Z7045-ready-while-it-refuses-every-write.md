@@ -1,11 +1,15 @@
 # Z7045: A shop's `/ready` can be 200 while it refuses every write
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
-**Found by** a model, as a tester.
+**Found by** a model, as tester.
 
-- **Shows:** Two instances keep their logs in files. Run `lantern merchant send-log URL` for one, and start it. The other answers 503 to each invoice for good, as the command says, but its `/ready` is 200. So a load balancer keeps sending it requests. It is the same in Z7044.
-- **Cause, as read:** `note_outcome` (`merchant/src/books/readiness.rs`) counts only `Error::Database` as a failed write. `TableUnnamed` and `Setup` leave `has_failed` clear.
-- **What might mend it:** Count every error that is not `CatchingUp`, and have `check_usable` compare the version that it reads.
+**How it showed.** One of two instances moved the send log to a table. The other answered 503 to each invoice for good, but its `/ready` was 200.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/operators/z7045_ready_while_it_refuses_every_write.py), which is expected to show it.
+**The cause.** Only the database's own errors counted as failed writes, and none during a check-in.
+
+**The fix.** So do books of another version, and a table that the settings lack.
+
+**What it cost.** Nothing.
+
+**Its test** is `an_instance_that_its_books_have_left_behind_is_not_ready`, in [`screened_books.rs`](../../crates/merchant/tests/service/screened_books.rs).

@@ -28,6 +28,29 @@ None of these was built.
 | Sum the held deposits for each run | A barred customer can make any number, for a unit each. The totals keep the sum, and the stories check it |
 | Release held deposits when the screen is removed | Settings that were lost with a machine would undo every no |
 
+## What it cost
+
+Three runs of each, in turn, through the API: SQLite, four validators and the client on four cores of a machine whose load was about 75. Both were debug builds, so only the comparison counts.
+"Before" is the service's source at `c9496ebb`, which is 0.3.0's but for its statements' periods, and "after" is `eec94dd9`. Each cell is the median, and the range, in milliseconds for one item.
+
+| Item | Processor time before | After | Elapsed before | After |
+|---|---|---|---|---|
+| An invoice, opened and paid. 480, by 16 payers | 3.1 (2.7 to 3.6) | 2.9 (2.9 to 3.4) | 4.6 (4.4 to 5.6) | 4.6 (3.9 to 4.9) |
+| A withdrawal alone. 30, in turn | 30 (27 to 34) | 31 (30 to 35) | 141 (141 to 142) | 142 (141 to 142) |
+| One of 4,000, in batches | 0.39 (0.34 to 0.41) | 0.40 (0.35 to 0.42) | 0.65 (0.64 to 0.74) | 0.68 (0.64 to 0.72) |
+| With a screen: a deposit. 480, by 16 payers | 2.1 (1.7 to 2.2) | 2.4 (1.4 to 2.4) | 3.6 (3.2 to 3.9) | 3.9 (3.7 to 3.9) |
+| With a screen: a withdrawal alone | 42 (36 to 47) | 42 (41 to 45) | 195 (186 to 198) | 192 (186 to 194) |
+| With a screen: one of 2,000, in batches | 0.68 (0.66 to 0.73) | 0.71 (0.70 to 0.79) | 0.99 (0.92 to 1.04) | 1.00 (0.87 to 1.07) |
+
+Every pair of ranges overlaps, so a cost of under about 15% would not show. Release builds, PostgreSQL and the service's highest rate were not timed. Each payment has six more columns, and one more index.
+The migration rewrites every payment: its statements took 2.8 s for 500,000, on SQLite.
+
+## What the stories found
+
+[They](../../crates/merchant/tests/service/screened_stories.rs) failed three times in 55, each by a wrong demand of ours: a restore gives an event a new id, and after a loss the screen may refuse what it had allowed.
+The second made us see that settings can be lost too, and that a refunded deposit was then credited ([Z5806](../bugs/Z5806-a-refunded-deposit-is-credited.md)).
+
 ## An older instance
 
 Version 7 checks the version in each write, but not in reads, and would have gone on giving statements that change. So version 8 renames a column which every list and statement of version 7 reads. From now on reads check the version too.
+We ran 0.3.0 beside the new service, on PostgreSQL with a table. It answered 503 to seven kinds of request and to `/health`, while the new one paid. Its `/ready` stayed 200 ([Z7045](../bugs/Z7045-ready-while-it-refuses-every-write.md)).

@@ -15,7 +15,7 @@ const LONGEST_TURN: Duration = Duration::from_secs(8);
 #[derive(Clone, Copy, Default)]
 pub(super) struct Turns {
     began: Option<Instant>,
-    /// Whether the database has refused one since the last that it took.
+    /// Whether the database has refused one since the last that it took, or has become unfit for this program or its settings.
     has_failed: bool,
 }
 
@@ -28,7 +28,10 @@ impl Books {
     }
 
     pub(super) fn note_outcome(&self, outcome: Result<&(), &Error>) {
-        if matches!(outcome, Ok(()) | Err(Error::Database(_))) {
+        if matches!(
+            outcome,
+            Ok(()) | Err(Error::Database(_) | Error::Setup(_) | Error::TableUnnamed)
+        ) {
             self.memory().turns.has_failed = outcome.is_err();
         }
     }

@@ -168,3 +168,16 @@ async fn older_books_that_are_restored_under_running_instances_are_migrated() {
     }
     shop.paid("after", 100).await;
 }
+
+/// Z7045. A later release has migrated the books, or another instance has moved their log to a table.
+#[tokio::test]
+async fn an_instance_that_its_books_have_left_behind_is_not_ready() {
+    let moved = r#"DELETE FROM instances; INSERT INTO history_cursors VALUES ('send log', '{"head": {"vouched_at": 0, "position": 0, "hash": ""}, "lacks_entries": false}')"#;
+    for change in ["UPDATE totals SET version = 99", moved] {
+        let shop = Shop::funded(1_000).await;
+        shop.execute(change).await;
+        assert!(shop.post("/v1/invoices", "k", json!({"amount": "5"})).await["id"].is_null());
+        assert_ne!(shop.text("/ready").await, "ok\n");
+        assert!(shop.get("/v1/payments").await["code"].is_string());
+    }
+}
