@@ -36,6 +36,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | Page | What was decided | Status |
 |---|---|---|
 | [A seeded mix of all three wallets](decisions/a-seeded-mix-of-wallets.md) | One test holds three SDKs on two devices to the final ledger. | Holds |
+| [The signers' stories](decisions/the-signers-stories.md) | One list of stories, and one judge, for all four signers. | Holds |
 | [Lineups](decisions/lineups.md) | One rule for lost disks, twins and new keys: a quorum counts only among the lives that its batch names. | Holds |
 | [Deleting version 1](decisions/deleting-version-1.md) | Only lineups run. A store that may have shared life 0 takes a new one. | Holds |
 | [Sharing the graces](decisions/sharing-the-graces.md) | A recovery waits out one grace, whatever restarts or returns meanwhile. | Holds |

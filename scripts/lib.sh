@@ -87,3 +87,25 @@ python_package() {
   cp "$module" "$1/lantern_pay/_native.abi3.so"
   strip -S "$1/lantern_pay/_native.abi3.so"
 }
+
+# Makes a virtual environment in the folder $1, with the requirements in the file $2, and puts it on the PATH.
+python_environment() {
+  python3 -c 'import ensurepip' 2>/dev/null || apt_install python3-venv
+  python3 -m venv "$1/venv"
+  PATH=$1/venv/bin:$PATH
+  export PYTHONDONTWRITEBYTECODE=1 PIP_DISABLE_PIP_VERSION_CHECK=1 RUFF_NO_CACHE=true MYPY_CACHE_DIR=$1/mypy
+  pip install --quiet --no-compile -r "$2"
+}
+
+# Runs tests of sdk/python/tests in the folder $1, with the other arguments for pytest. Some drive the TypeScript wallet.
+python_tests() {
+  npm_install sdk/typescript
+  export LANTERN_TYPESCRIPT_STEP=$1/step.mjs
+  (cd sdk/typescript && npx esbuild test/support/step.ts --bundle --platform=node --format=esm --log-level=warning \
+    --outfile="$LANTERN_TYPESCRIPT_STEP")
+  # At a loopback address of their own, no other test takes the servers' ports.
+  export LANTERN_TEST_HOST=${LANTERN_TEST_HOST:-127.$((2 + RANDOM % 250)).$((RANDOM % 256)).1}
+  export LANTERN_TEST_PORT=${LANTERN_TEST_PORT:-$(free_port)}
+  export no_proxy=$LANTERN_TEST_HOST NO_PROXY=$LANTERN_TEST_HOST
+  (cd "$1" && pytest --quiet -p no:cacheprovider --basetemp "$1/tests" "${@:2}")
+}

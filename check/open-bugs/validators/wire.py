@@ -41,8 +41,8 @@ class Keys:
 
 
 class Wire:
-    def __init__(self, port, timeout=2):
-        self.socket = socket.create_connection(("127.0.0.1", port), timeout)
+    def __init__(self, port, timeout=2, host="127.0.0.1"):
+        self.socket = socket.create_connection((host, port), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.file, self.theirs, self.ours, self.unread, self.said, self.id = self.socket.makefile("rb"), None, None, b"", b"", 0
         share, own = os.urandom(32), nacl.signing.SigningKey.generate()
@@ -150,7 +150,10 @@ def body_of(sender, sequence, recipient, amount, reference=bytes(16)):
 
 def batch(network_id, sender, body, issued=None):
     """A batch of one: its header, and the request for a vote."""
-    signature = sender.key.sign(b"\x10lantern/transfer" + network_id + body).signature
+    return signed_batch(body, sender.key.sign(b"\x10lantern/transfer" + network_id + body).signature, issued)
+
+
+def signed_batch(body, signature, issued=None):
     root = sha(b"\0", bytes(4), sha(b"\3", bytes(32), sha(b"\2", body)))
     header = struct.pack("<QI", issued or int(time.time() * 1000), 1) + root + sha(b"\7", signature)
     return header, b"\0" + header + struct.pack("<I", 1) + body + struct.pack("<I", 1) + signature

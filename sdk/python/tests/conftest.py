@@ -37,7 +37,8 @@ def running(*arguments, cwd=None):
 
 
 @contextmanager
-def new_localnet(folder):
+def new_localnet(folder, absent=()):
+    """The validators in the seats `absent` are not started."""
     lantern("localnet", "--dir", folder, "--port", "0", "--prepare")
     moved = defaultdict(new_address)
     for file in folder.rglob("*.toml"):
@@ -45,7 +46,8 @@ def new_localnet(folder):
     with ExitStack() as servers:
         for kind in ("validator", "gateway"):
             for config in folder.rglob(f"{kind}.toml"):
-                servers.enter_context(running(kind, "--config", config))
+                if kind == "gateway" or int(config.parent.name) not in absent:
+                    servers.enter_context(running(kind, "--config", config))
         yield folder
 
 
@@ -70,8 +72,8 @@ def faucet(localnet, client):
     return Wallet(localnet / "wallets/faucet", client)
 
 
-@pytest.fixture
-def places(tmp_path, localnet):
+@contextmanager
+def indexed(tmp_path, localnet):
     """A gateway, an indexer, and a network folder that names no validator, so that no wallet goes round the gateway."""
     network, genesis, listen = localnet / "network", tmp_path / "network", new_address()
     genesis.mkdir()
@@ -79,6 +81,12 @@ def places(tmp_path, localnet):
     gateway = tomllib.loads((network / "peers.toml").read_text())["gateways"][0]
     with running("indexer", "--network", network, "--data", tmp_path / "history", "--listen", listen):
         yield SimpleNamespace(genesis=genesis, gateway=gateway, indexer=f"http://{listen}")
+
+
+@pytest.fixture
+def places(tmp_path, localnet):
+    with indexed(tmp_path, localnet) as places:
+        yield places
 
 
 @pytest.fixture

@@ -2,8 +2,8 @@
 
 import json
 import threading
-from contextlib import closing, suppress
-from http.client import HTTPConnection
+from contextlib import closing, contextmanager, suppress
+from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
@@ -22,10 +22,14 @@ class Gateway(ThreadingHTTPServer):
         self.fault, self.sender, self.kept = (), None, []
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def forward(self, method, path, body):
+    @contextmanager
+    def ask(self, method, path, body):
         with closing(HTTPConnection(self.upstream.netloc)) as connection:
             connection.request(method, path, body, {"content-type": "application/json"})
-            response = connection.getresponse()
+            yield connection.getresponse()
+
+    def forward(self, method, path, body):
+        with self.ask(method, path, body) as response:
             return response.status, response.read()
 
     def take_transfer(self, body):
@@ -44,16 +48,21 @@ class Handler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("content-length", 0)))
         if (self.command, self.path) == ("POST", "/v1/transfers"):
             status, answer = self.server.take_transfer(body)
+            self.answer(status, "application/json", [answer])
         else:
-            status, answer = self.server.forward(self.command, self.path, body or None)
+            # A feed of payments never ends, so each piece is passed on as it comes.
+            with self.server.ask(self.command, self.path, body or None) as response:
+                self.answer(response.status, response.getheader("content-type"), iter(response.read1, b""))
+
+    def answer(self, status, kind, pieces):
         self.send_response_only(status)
-        self.send_header("content-type", "application/json")
-        self.send_header("content-length", str(len(answer)))
+        self.send_header("content-type", kind)
         self.end_headers()
-        self.wfile.write(answer)
+        for piece in pieces:
+            self.wfile.write(piece)
 
     do_POST = do_GET
 
     def handle(self):
-        with suppress(ConnectionError):
+        with suppress(ConnectionError, HTTPException):
             super().handle()

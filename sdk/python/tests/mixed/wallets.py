@@ -34,6 +34,8 @@ class Step:
     gateway: str
     indexer: str
     timeout: int
+    not_paid_before: bool = False
+    account: int = 0
 
 
 def run(command, step, on_start):
@@ -48,8 +50,7 @@ def run(command, step, on_start):
     return process.returncode, {name: it for line in output.splitlines() for name, it in json.loads(line).items()}
 
 
-def in_python(step, on_start):
-    script = Path(__file__).with_name("step.py")
+def in_python(step, on_start, script=Path(__file__).parent / "step.py"):
     return run([sys.executable, script, json.dumps(asdict(step), default=str)], step, on_start)[1]
 
 
@@ -87,7 +88,11 @@ def in_the_command(step, on_start):
         case "sign":
             return sign(step, on_start)
         case "pay":
-            command, success = ["pay", bill.recipient, bill.price, "--id", bill.id], "paid"
+            command, success = ["pay", bill.recipient, bill.price], "paid"
+            # An order's id is made from its reference.
+            command += [] if bill.id.startswith("link/") else ["--id", bill.id]
+            command += ["--reference", bill.reference] if bill.reference else []
+            command += ["--not-paid-before"] if step.not_paid_before else []
         case "link":
             command, success = ["pay", bill.link], "paid"
         case "payout":

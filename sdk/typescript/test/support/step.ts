@@ -1,4 +1,4 @@
-// One step of `sdk/python/tests/test_mixed.py`, as a process that may be killed. It prints the wallet's answer.
+// One step of a test in `sdk/python/tests`, as a process that may be killed. It prints the wallet's answer.
 
 import { readFile } from "node:fs/promises";
 import { Client, Key, LanternError, Network, parseLink, Wallet } from "../../src/index.ts";
@@ -24,7 +24,19 @@ async function sign() {
   return { said: "signed", code: await wallet.signOffline(order) };
 }
 
+async function pay() {
+  const { recipient, reference } = bill;
+  await wallet.pay({
+    recipient,
+    amount: BigInt(bill.amount),
+    reference,
+    notPaidBefore: step.not_paid_before,
+  });
+  return { said: "paid" };
+}
+
 const verbs: Record<string, () => Promise<object>> = {
+  pay,
   link: () => wallet.payLink(bill.link).then(() => ({ said: "paid" })),
   finish: () => wallet.sync().then(() => ({ said: "done" })),
   thaw: () => wallet.openLane().then(() => ({ said: "done" })),
