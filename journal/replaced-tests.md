@@ -2215,3 +2215,8 @@ The commit is "Let one turn decide what TypeScript signs".
 ## Paused together
 
 "Let no snapshots or copies vouch for each other". `a_true_pause_keeps_its_life_beside_a_dark_validator` paused all three honest validators beside a dark one, and demanded a payment. That is what [Z7000](bugs/Z7000-two-snapshots-clear-each-other.md) looks like from inside. **It now demands that they wait,** and that their operators' word ends that. `a_true_pause_keeps_its_life` keeps the old assertions for one beside a dark validator, and for all four together.
+
+## Two tests that failed in CI after markers, and the end of version 1
+
+- **`sdk/typescript/test/chaos.ts`** counted a payout's repeated markers as payments made twice: 1,771 names for 1,781 transfers. It now leaves out transfers of one unit to oneself that bear a nonce. No row or order of that test has one.
+- **`a_frozen_recipient_is_paid_with_a_warning_…`** started three of four validators on a network that a roster had switched. Such stores now take a life at their first start, which needs all four. It starts four, and kills the fourth before anything else. No assertion changed.

@@ -1117,3 +1117,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7064](Z7064-a-live-backup-spoils-the-merge.md) | 3 | A sound live backup makes the merge incomplete | Fixed |
 | [Z7065](Z7065-two-releases-sign-one-challenge.md) | 3 | A challenge that two releases signed is not proved | Fixed |
 | [Z7045](Z7045-ready-while-it-refuses-every-write.md) | 3 | A shop's `/ready` can be 200 while it refuses every write | Fixed |
+| [Z7080](Z7080-a-marker-stretches-the-word.md) | 1 | A keyring's marker stretches `not_paid_before`, and one id is paid twice | Fixed |
+| [Z7082](Z7082-markers-starve-each-other.md) | 2 | Processes that share a folder starve each other's markers | Fixed |
+| [Z7081](Z7081-a-refused-draft-is-signed.md) | 3 | An offline wallet signs a draft of 0.3.0 that it says it refused | Fixed |
+| [Z7083](Z7083-a-marker-is-signed-on-a-stale-read.md) | 3 | Beside a second copy, a payment with a marker can fail as if the disk were damaged | Fixed |

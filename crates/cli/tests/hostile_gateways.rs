@@ -866,8 +866,9 @@ async fn a_frozen_recipient_is_paid_with_a_warning_that_even_if_frozen_leaves_ou
     let mut net = Net::prepare("");
     net.refound_without_lanes();
     let [first, second] = ["bob", "shop"].map(|to| net.sign("alice", 0, net.address(to), 100_000));
-    (0..3).for_each(|id| net.launch(Validator(id)));
-    net.launch(Gateway(0));
+    // On such a network each must take a life at its first start, for which they need all four.
+    let mut net = net.started();
+    net.kill(Validator(3));
     let alice = net.address("alice");
     // A read shows that all three have caught up.
     net.balance(alice);

@@ -63,12 +63,14 @@ pub fn behind(db: &Connection, nexts: Vec<(u32, u64)>) -> Result<Vec<(u32, u64)>
     Ok(behind)
 }
 
-/// A transfer with which another folder has paid `asked` from another account. It bears the id's stamp, or follows its marker.
+/// A transfer with which another folder has paid `asked`. It follows the id's marker, or bears its stamp in another account.
 fn paid_from_another(db: &Connection, account: u32, asked: Asked<'_>) -> Result<Option<Earlier>> {
     let mut select = db.prepare_cached(
-        "SELECT signed, (SELECT reference FROM sent WHERE account = it.account AND sequence = it.sequence - 1 AND ?4)
+        "SELECT signed, (SELECT substr(signed, 81, 16) FROM sent
+                         WHERE account = it.account AND sequence = it.sequence - 1 AND bundle NOTNULL AND ?4)
          FROM sent AS it INDEXED BY payees
-         WHERE substr(signed, 41, 40) = ?1 AND reference NOTNULL AND key ISNULL AND account != ?2 ORDER BY rowid DESC LIMIT ?3",
+         WHERE substr(signed, 41, 40) = ?1 AND reference NOTNULL AND key ISNULL AND (account != ?2 OR ?4)
+         ORDER BY rowid DESC LIMIT ?3",
     )?;
     let Transfer {
         recipient, amount, ..
@@ -82,10 +84,10 @@ fn paid_from_another(db: &Connection, account: u32, asked: Asked<'_>) -> Result<
     while let Some(row) = rows.next()? {
         let transfer = column::<SignedTransfer>(row, 0)?.transfer;
         let (theirs, before) = (Asked { transfer, ..asked }, row.get::<_, Option<_>>(1)?);
-        if theirs
-            .marker()
-            .is_none_or(|marker| before == Some(marker.reference.0))
-        {
+        let follows = |marker: Transfer| before == Some(marker.reference.0);
+        let may_be_it = transfer.sender != asked.transfer.sender
+            || transfer.reference == asked.transfer.reference;
+        if may_be_it && theirs.marker().is_none_or(follows) {
             let key = asked.key.map(Into::into);
             return Ok(Some(Earlier {
                 transfer,

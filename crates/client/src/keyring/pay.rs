@@ -34,6 +34,8 @@ struct Payer<'a> {
     refused: Option<(u64, Vec<SignedTransfer>)>,
     /// The next slot as it was when the caller's word was needed. The word covers nothing that has settled since.
     word_at: Option<u64>,
+    /// Whether this call has signed a marker. From then on another copy may be paying beside it.
+    has_marked: bool,
     looked_at: Option<u64>,
     /// The slot in which the payment was last pending, during this call.
     pending_at: Option<u64>,
@@ -179,6 +181,7 @@ impl Keyring {
             asked,
             refused: None,
             word_at: None,
+            has_marked: false,
             looked_at: None,
             pending_at: None,
         };
@@ -269,6 +272,7 @@ impl Payer<'_> {
                 Turn::Send(transfer) => self.send_stored(transfer).await?,
                 Turn::Mark(marker) => {
                     self.check(&top).await?;
+                    self.has_marked = true;
                     // The word covers what this call itself adds to the history.
                     if self.sign_and_send(marker, None, &books, &top).await? {
                         self.word_at = self.word_at.map(|at| at + u64::from(at == top.next));
@@ -300,7 +304,8 @@ impl Payer<'_> {
 
     /// Fails with `error`, unless the caller's word covers all that `top` shows. It does not if the account has paid since.
     fn doubt(&mut self, top: &Row, error: Error) -> Result<(), Error> {
-        if !self.keyring.not_paid_before || self.pending_at.is_some() || self.word_at.is_some() {
+        let has_begun = self.has_marked || self.pending_at.is_some();
+        if !self.keyring.not_paid_before || has_begun || self.word_at.is_some() {
             return Err(error);
         }
         self.word_at = Some(top.next);

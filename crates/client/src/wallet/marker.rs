@@ -3,14 +3,20 @@
 
 use super::{
     Fate, Payment, Wallet,
-    outbox::Transaction,
+    outbox::{
+        Transaction,
+        lock::{Lock, PAUSE},
+    },
+    outbox_path,
     paid::{lookup, unsigned},
+    sign::is_next_slot_taken,
     sync::Synced,
 };
 use crate::Error;
 use lantern_protocol::{SignedTransfer, Transfer, entropy};
 use lantern_wallet_rules::{is_marker, marker, order_of};
 use std::slice;
+use tokio::time::{Instant, sleep};
 
 impl Wallet {
     /// As [`Self::vet_and_sign`], and first pays a marker if `payments` need one.
@@ -24,8 +30,22 @@ impl Wallet {
         }
         // No other task may take the slot after the marker. If another process does, this pays a new one.
         let _alone = self.signing.write().await;
+        let _turn = self.turn_to_mark().await?;
         let mark = || Box::pin(self.mark(payments, &vet));
         self.vet_and_sign_now(payments, mark).await
+    }
+
+    /// Processes that share the folder mark in turn, or each would take the slot after another's marker. Nothing but speed rests on
+    /// that, so one that is paused is waited for only so long.
+    async fn turn_to_mark(&self) -> Result<Option<Lock>, Error> {
+        let path = outbox_path(&self.folder, self.client.network()).with_extension("marking");
+        let until = Instant::now() + self.client.time_left() * 3 / 4;
+        loop {
+            match Lock::try_take(&path)? {
+                None if Instant::now() < until => sleep(PAUSE).await,
+                turn => return Ok(turn),
+            }
+        }
     }
 
     /// The marker of the first of `payments` that needs one.
@@ -68,17 +88,21 @@ impl Wallet {
                     self.confirm_marker(pending).await?;
                     self.set_recent(None);
                 }
-                Last::Other => return self.pay_marker(marker, payments, synced).await.map(Some),
+                Last::Other => match self.pay_marker(marker, payments, synced).await? {
+                    None => self.set_recent(None),
+                    paid => return Ok(paid),
+                },
             }
         }
     }
 
+    /// Gives none if the outbox has learnt of a transfer that `synced` did not count.
     async fn pay_marker(
         &self,
         marker: Transfer,
         payments: &[Payment],
         synced: Synced,
-    ) -> Result<Synced, Error> {
+    ) -> Result<Option<Synced>, Error> {
         self.check_signable(payments, Some(synced)).await?;
         let payment = Payment {
             reference: marker.reference,
@@ -89,14 +113,21 @@ impl Wallet {
             is_in_order: false,
             ..self.clone()
         };
-        let signing = wallet.sign_unless(1, slice::from_ref(&payment), Some(synced), |_| Ok(false));
-        let marker = signing.await?.0[0].transfer;
+        let signing = wallet.sign_unless(
+            1,
+            slice::from_ref(&payment),
+            Some(synced),
+            is_next_slot_taken,
+        );
+        let Some(marker) = signing.await?.0.pop().map(|it| it.transfer) else {
+            return Ok(None);
+        };
         wallet.confirm_marker(marker).await?;
-        Ok(Synced {
+        Ok(Some(Synced {
             credited: synced.credited + u128::from(marker.amount),
             only_slot: Some(marker.sequence + 1),
             ..synced
-        })
+        }))
     }
 
     /// However a marker ends, its payment is not signed, and another copy may be about to make it.

@@ -305,10 +305,11 @@ impl OfflineWallet {
             }
             let tally = draft.tally_after(&self.network, &counters, ours)?;
             if let Some(row) = row {
+                // The witness forgets nothing, so it comes after whatever may refuse the row.
+                books.insert(None, &row)?;
                 // A copy of the folder may be signing at this moment.
                 witness.note(&row)?;
                 check_witness()?;
-                books.insert(None, &row)?;
                 books.set_tally(tally)?;
                 // Whoever is given it sends it. No later payment from this folder does.
                 if draft.thaw.is_none() {

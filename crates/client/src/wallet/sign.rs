@@ -57,12 +57,11 @@ impl Wallet {
         loop {
             let dead = self.transact(|books| Ok(books.dead()?)).await?;
             let synced = vet().await?;
-            // An indexer's page may have brought in a transfer that the read did not count.
             let (has_read, only_slot) = (synced.is_some(), synced.and_then(|it| it.only_slot));
             let is_stale = move |books: &Transaction<'_>| {
                 let is_overtaken = match books.tally()?.filter(|_| has_read) {
                     Some(tally) if only_slot.is_some_and(|slot| slot != tally.next) => true,
-                    Some(tally) => books.by_sequence(tally.next)?.is_some(),
+                    Some(_) => is_next_slot_taken(books)?,
                     None => false,
                 };
                 Ok(is_overtaken || books.dead()? != dead)
@@ -395,4 +394,10 @@ pub(super) fn afford(
     }
     let [needed, available] = [needed, available].map(|units| format_money(units, network));
     Err(Error::InsufficientFunds { needed, available })
+}
+
+/// An indexer's page may have brought in a transfer that the read did not count.
+pub(super) fn is_next_slot_taken(books: &Transaction<'_>) -> Result<bool, Error> {
+    let next = books.tally()?.unwrap_or_default().next;
+    Ok(books.by_sequence(next)?.is_some())
 }

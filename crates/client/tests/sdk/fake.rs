@@ -141,6 +141,8 @@ pub struct Ledger {
     pub reads_end_with_rivals: bool,
     /// An opening that settles once its lane has been read. Reads of the lane below wait for that.
     pub opens_once_read: Option<Transfer>,
+    /// A transfer that settles as an indexer is asked for its next page.
+    pub settles_before_a_page: Option<Transfer>,
     /// The query of every subscription.
     pub subscriptions: Vec<String>,
 }
@@ -627,6 +629,8 @@ async fn page(
 ) -> Json<serde_json::Value> {
     let from: usize = search.cursor.as_ref().map_or(0, |it| it.parse().unwrap());
     let skipped = std::mem::take(&mut fake.ledger().skipped);
+    let late = fake.ledger().settles_before_a_page.take();
+    (fake.ledger().settled).extend(late.map(|it| (it.slot(), it)));
     let all: Vec<_> = fake.ledger().settled.values().copied().collect();
     Json(fake.page(
         all.get(from + skipped..).unwrap_or_default(),

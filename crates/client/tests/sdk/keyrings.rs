@@ -73,6 +73,22 @@ async fn two_keyrings_take_no_one_transfer_for_two_ids_and_pay_one_id_once() {
     }
 }
 
+/// Bug Z7080. The word was true when it was given. The other copy then pays, after the id's marker.
+#[tokio::test]
+async fn a_transfer_that_follows_an_ids_marker_is_its_payment_whatever_the_word() {
+    let scene = Scene::new();
+    let standby = folder(&scene);
+    let one = open(&scene, scene.folder.path(), Honest).await;
+    interrupt(&scene, 0, one.pay(0, bill(100, Some("a")))).await;
+    end_outage(&scene);
+
+    let other = open(&scene, standby.path(), Honest).await;
+    let theirs = other.pay(0, bill(100, Some("a"))).await.unwrap();
+    let ours = one.not_paid_before().pay(0, bill(100, Some("a"))).await;
+    assert_eq!(ours.unwrap(), theirs);
+    assert_eq!(times_paid(&scene, 100), 1);
+}
+
 /// Bug Z5202.
 #[tokio::test]
 async fn it_thaws_before_it_signs_for_a_contested_slot() {

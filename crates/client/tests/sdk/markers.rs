@@ -95,3 +95,30 @@ async fn copies_that_are_asked_for_one_id_sign_the_same_bytes() {
         assert_eq!(times_paid(&scene, 100), 1);
     }
 }
+
+/// Bug Z7082. Each wallet has the folder open by itself, as a process would.
+#[tokio::test(flavor = "multi_thread")]
+async fn processes_that_share_a_folder_pay_one_marker_each() {
+    let (scene, mut wallets) = (Scene::new(), Vec::new());
+    for _ in 0..6 {
+        wallets.push(scene.open(&[Honest]).await);
+    }
+    let paying =
+        (wallets.iter().zip(0..)).map(|(it, n)| it.pay(billed(20 + n, &format!("order {n}"))));
+    for paid in futures_util::future::join_all(paying).await {
+        paid.unwrap();
+    }
+    assert_eq!(scene.fake.ledger().settled.len(), 2 * wallets.len());
+}
+
+/// Bug Z7083. The page has one transfer more than the read counted.
+#[tokio::test]
+async fn a_marker_is_not_signed_for_a_slot_that_an_indexer_has_just_shown_taken() {
+    let scene = Scene::new();
+    let paid = (0..40).map(|slot| scene.elsewhere(slot, 10).transfer);
+    (scene.fake.ledger().settled).extend(paid.map(|it| (it.slot(), it)));
+    scene.fake.ledger().settles_before_a_page = Some(scene.elsewhere(40, 11).transfer);
+    let wallet = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+    let receipt = wallet.pay(billed(100, "rent")).await.unwrap();
+    assert_eq!(receipt.transfer().sequence, 42);
+}

@@ -142,6 +142,29 @@ async fn a_release_that_knows_no_nonce_cannot_repeat_a_pending_payment() {
     store().unwrap();
 }
 
+/// Bug Z7081. A draft by 0.3.0 has zeros for its reference.
+#[tokio::test]
+async fn an_offline_wallet_signs_a_draft_with_no_nonce_after_its_like() {
+    let scene = crate::wallet::Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let plain = lantern_client::Payment {
+        key: None,
+        ..payment(100, "")
+    };
+    let network = scene.fake.network.clone();
+    let mut offline = lantern_client::OfflineWallet::open(scene.folder.path(), network).unwrap();
+    for has_nonce in [true, false] {
+        let draft = wallet.client().draft(wallet.address(), &plain).await;
+        let mut draft = draft.unwrap();
+        if !has_nonce {
+            draft.transfer.reference = Default::default();
+        }
+        let signed = offline.sign(&draft, "").unwrap();
+        wallet.client().pay(&signed).await.unwrap();
+    }
+    assert_eq!(scene.fake.ledger().settled.len(), 2);
+}
+
 /// The SDK of `6b8a55a2` wrote these files. Its account 1 paid the id `paid`, and then left `pending`, with a reference, so.
 #[tokio::test]
 async fn a_keyring_of_version_1_keeps_its_accounts_ids_and_receipts() {

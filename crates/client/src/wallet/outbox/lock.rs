@@ -15,29 +15,38 @@ use std::{
 /// How long another process, which may be paused, can keep this one waiting.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
-const PAUSE: Duration = Duration::from_millis(2);
+pub const PAUSE: Duration = Duration::from_millis(2);
 
 pub struct Lock(File);
 
 impl Lock {
-    /// Opens the file anew each time, since processes that are forked share the locks of a handle.
     pub fn take(path: &Path) -> Result<Self, Error> {
+        let began = Instant::now();
+        loop {
+            match Self::try_take(path)? {
+                Some(lock) => return Ok(lock),
+                None if began.elapsed() < LONGEST_WAIT => sleep(PAUSE),
+                None => {
+                    let error = io::Error::other("another process keeps it locked");
+                    return Err(Error::File(path.into(), error));
+                }
+            }
+        }
+    }
+
+    /// Gives none if another has it. It opens the file anew each time, since processes that are forked share the locks of a handle.
+    pub fn try_take(path: &Path) -> Result<Option<Self>, Error> {
         let failed = |error| Error::File(path.into(), error);
         let open = || File::options().append(true).open(path);
         // Another process may make it meanwhile.
         let file = open().or_else(|_| create(path).or_else(|error| open().map_err(|_| error)));
         // Another user, such as root, may have made it.
         let file = file.or_else(|error| File::open(path).map_err(|_| error));
-        let (file, began) = (file.map_err(failed)?, Instant::now());
-        loop {
-            match file.try_lock() {
-                Ok(()) => return Ok(Self(file)),
-                Err(TryLockError::Error(error)) => return Err(failed(error)),
-                Err(TryLockError::WouldBlock) if began.elapsed() < LONGEST_WAIT => sleep(PAUSE),
-                Err(TryLockError::WouldBlock) => {
-                    return Err(failed(io::Error::other("another process keeps it locked")));
-                }
-            }
+        let file = file.map_err(failed)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(Self(file))),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(failed(error)),
         }
     }
 }
