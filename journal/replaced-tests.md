@@ -1684,6 +1684,7 @@ These required a recovery on `2f + 1` reports among more than `3f + 1`. `among_f
 | `reports_from_2f_plus_1_voters_…` | `reports_from_r_voters_…`. It waits at `2f + 1` at all four sizes |
 | `no_two_forgotten_disks_beside_older_builds_…` | Its recoveries had five of eight. It plays the same steps among ten, where seven are `r`. At neither size does it catch the planted bug `answers-need-not-hold-at-once`, which a unit test does |
 | The simulator's calm | Its operators vouch below `r` voters |
+
 ## The formats of lineups
 
 - `only_the_time_and_the_seal_can_change_without_breaking_the_root` now also lets bytes 10 and 11 of a batch change, and its name says so. They were the high half of `leaves`, and are now the committee's number. `lineups.rs` in the same folder shows that a batch or a receipt with another number does not verify.
@@ -1693,6 +1694,7 @@ These required a recovery on `2f + 1` reports among more than `3f + 1`. `among_f
 - `asks for an amount, and sees it arrive…` paid its request with no reference, and demanded the tick. That was Z3402. It now pays with the request's.
 - `dashboard.test.js` gives the statement's last day, and not the day after, and demands the same lines. It demands the kept sum, where the page said "it". Its set-up moved to `office.js`.
 - `counter.test.js` waits until Cancel is enabled before it presses it (Z3403), and until the short receipt is on show before it photographs the code (Z3406).
+
 ## A feed is proved by its client
 
 The gateway's comparison of sums [was deleted](decisions/a-feed-is-proved-by-its-client.md), so a pruned stretch is a `gap` whether or not it held a payment. The first rows are in `gateway-rules/tests/gateway/feed.rs`. No case in which a payment *is* missed lost its gap.
@@ -1705,6 +1707,7 @@ The gateway's comparison of sums [was deleted](decisions/a-feed-is-proved-by-its
 | `sums_of_different_ages_…`, `an_old_receipt_does_not_make_the_sums_agree`, `an_undecided_sum_…`, `with_no_restart_an_undecided_sum_…`, `liars_that_lose_in_turn_…`, `after_a_reboot_just_after_a_payment_…`, `a_gap_that_is_held_back_…`, `one_that_comes_back_with_its_sum_…`, `a_sum_that_is_too_large_skips_…`, two planted bugs, and the case of a malformed `held` in `cli/tests/gateway/payments.rs` | Deleted with the code that they tested |
 | The expected failures of K11 and U17 | Deleted. The first asked of a gateway what it no longer promises, and the second needs `held`. Each SDK has a new test of an overstated sum |
 | TypeScript's "feeds that look healthy cannot hide a payment" | Its liars had an empty ledger of their own, and so signed a quorum's false read, which no gateway can. They now hide the payment from their feeds only, and the honest gateway ranks last |
+
 ## The shop's proofs
 
 - `through_gateways_that_are_too_old_an_invoice_expires_only_at_a_pause` demanded that an invoice expire on sums alone, while no gateway says which payments a read counted. That is how Z2142 expires a paid one. `an_invoice_is_held_while_no_gateway_says_which_payments_a_read_counted` demands a hold, and an expiry once one gateway says.
@@ -1720,6 +1723,7 @@ These tested what was deleted. Nothing that a supported release sends or stores 
 - `validators_that_are_too_old_are_not_asked_about_credits`, `a_validator_that_speaks_an_earlier_version…` and the case of wire 4 in `ninety_nine_long_answers…` are gone, since no validator that connects is too old for those requests.
 - `old_validators_are_cut_off_from_finality…` makes the same assertions of version 2 and wire 6, in place of version 1 and wire 5.
 - `a_validator_that_is_old_or_still_loading…` is renamed. Its first validator now has a link that takes nothing compact, in place of one of wire 4.
+
 ## With the fixes of Z3001, Z2101 and Z2104
 
 - In `gateway-rules/tests/gateway/rivals.rs`, `assert_kept`, the two tests `a_rival_is_handed_…`, `a_full_memory_forgets_…` and `a_new_refusal_does_not_undo_…` demanded that a rival be handed a transfer that was let go, which is Z3002. They still demand that the rival is never sent while validators hold the first. The last now gets `missing_predecessor`, which is Z3005. A scripted validator now never denies a slot that it has locked, as a real one does not.
@@ -1732,6 +1736,7 @@ These tested what was deleted. Nothing that a supported release sends or stores 
 
 - Two tests in `old-store.test.ts`, and `a slot stays taken when its signer …`, demanded that another call sign a claim which has no signature. That is F28. They now demand `blocked`, or ask for that payment, and then what they did before.
 - Tests that staged a pending payment now store its signature too, as the wallet does.
+
 ## Safe defaults, and key files from before 0.2.0
 
 - `on_a_real_network_init_needs_an_anchor…` demanded that settings with no `anchor` start (Z3301). It now demands a refusal. `…what_becomes_of_receipts` started on a vault that was not there (Z3110), and now demands a refusal first. Their helper `make_real` replaces all four keys.
@@ -1752,6 +1757,7 @@ Two tests in `gateway-rules/tests/gateway/feed.rs` found the fast sources by who
 
 - `a_voter_does_not_call_a_slot_unsettled_while_its_lock_may_be_certified` demanded `Unsettled` for split votes, one of which may be certified. It now demands `Undecided`.
 - The two expected failures in `lanes/outages.rs` are plain tests that demand `Undecided`. That file's other tests take that answer for a denial too, so they are as strict as before.
+
 ## Networks that do not thaw
 
 No validator or gateway starts on one now, so no test can run one. Clients keep their rules for a network that they do not *know* to thaw.
@@ -1765,6 +1771,7 @@ No validator or gateway starts on one now, so no test can run one. Clients keep 
 ## Waiting for vouches
 
 `a_batch_waits_for_its_vouch_while_the_rules_are_busy…` demanded the wait that [costs a far validator a round trip](decisions/waiting-under-attack.md). `beside_idle_verifying_threads…` demands the same of a long queue. `the_rules_count_as_busy…` went with the measure that it tested.
+
 ## With the fix of Z3004
 
 - The outside check's `D68/unanswered` allowed a request to the merchant service 120 s with a quorum. It still fails then, and also after 30 s with a quorum and a running service.
@@ -1877,6 +1884,7 @@ New test files, but for `spares.rs`. Most additions to old ones, such as `seeds.
 
 - `a_validator_that_drops_its_anchor_takes_a_new_life` and `so_does_one_that_is_still_in_life_0` are one test in `traps/keepers.rs`. It runs both cases, and an upgraded seat.
 - Four tests in `traps/switching.rs` asked whether a life was 0, to tell a voter that went on from one that was admitted anew. A voter now takes a name below 2⁴², so they ask whether it is above that.
+
 ## Founding again
 
 `recover --accept-loss` is gone, [since it forks the ledger](decisions/founding-again.md).
@@ -1906,6 +1914,7 @@ Traps and seeds now found their networks with lineups. A trap of recovery runs u
 | `a_false_report_does_not_shut_out…`, `it_keeps_every_peer_fenced`, `lasting.rs` | They stay in version 1. `it_keeps_every_floor_rising` is new |
 | The seeds | Every world runs as many seeds as before, in version 2. The 550 that ran in version 2 are now 340 in version 1, and 210 that open version 2 in mid-run |
 | The golden sample of `Record::Life` | It gained the keeper. No release wrote the former one |
+
 ## Padding no longer reaches the log
 
 With [small proofs](decisions/small-proofs.md), a batch with little news is logged as its receipts. Several set-ups made large entries from other senders' refused transfers. Three then failed or never ended, and five more would have passed with no large entry at all.
@@ -1919,12 +1928,14 @@ A receipt holds its whole run, so most now pad with the sender's own settled tra
 | `plain_and_padded` in `traps/waste.rs`, `read_after_padding` in `traps/cuts.rs`, and the first test of `validator/lopsided.rs` | Their padding would be thinned away | Half of it is the payer's own run. The batches are as large as before |
 | `thousands_of_parts_of_a_batch…` in `traps/waste.rs` | The meter takes only 2,048 of a stranger's parts | Its client is a listed gateway, so all 2,500 are listed as before |
 | Two expected failures of L2 in `stocks/main.rs` | They pass | The same bodies. The liar's feed now has whole pages, and sends more entries at once if they are small. `stocks/bursts.rs` has L2's new expected failure |
+
 ## New keys
 
 `a_draft_holds_only_fresh_descriptors_of_the_keys_that_have_the_seats` required that a descriptor with another key be refused as an unknown version. A roster may now change a key. The same descriptor is still refused, since that key did not sign it,
 and the test is named for that. `keys.rs` beside it has the keys that may not take a seat.
 
 TypeScript's "what an unknown committee signed is refused as such…" and a line of Python's `test_wallet.py` required the words "upgrade". The remedy is now to fetch the rosters, so they require that message. Four TypeScript tests pass a network to `new Gateways`.
+
 ## New networks begin in version 2
 
 Every test that founds a network now runs under lineups, but for those below that say version 1. [The switch](decisions/the-switch.md) says why.
@@ -1946,6 +1957,7 @@ Every test that founds a network now runs under lineups, but for those below tha
 | `P10/voted-against-a-receipt` | The vote must follow the receipt. In the older acts the fault between them implied that. A twin's fault spans both |
 | `D121/thaws` | It demanded a new lane of three accounts, though validators may finish a rival before the split. One that has not frozen is replaced, and the run fails if none has |
 | The old wallet in `-upgrade-from` | From version 2 on it pays through gateways, since it can make no lineup |
+
 ## The shop's mock thaws, and its last wrong answers
 
 The mock of `merchant/tests/service` was a network that no longer starts. [Why, and what it found.](decisions/the-shops-last-wrong-answers.md) No timeout or seed changed.
@@ -1965,6 +1977,7 @@ The mock of `merchant/tests/service` was a network that no longer starts. [Why, 
 | The expected failures of U15, Z170 and Z1875 | Plain tests. Z170's demands `may_be_missing` and a failing `/health`, in place of `missing`, which nobody can know |
 | U20's expected failure | A plain test of the limit |
 | The simulator's `judge_list` | Its readers ask for blocked transfers too, and a sum no longer excuses one that is not listed |
+
 ## The SDKs' mocks thaw
 
 Every mock of the Rust and TypeScript SDKs now thaws, and the clients have no branch for a network that does not. [Z4240](bugs/Z4240-what-the-thawing-mocks-showed.md) traces each failure. No limit, seed or workload changed.
@@ -2024,6 +2037,7 @@ A model that wrote none of these changes read them, up to `9c5cc362`. It ran not
 | `an_idle_sibling_that_lacks_the_same_link…`, and those of dead or sick siblings | Yes | Their workloads changed with the design, and `wallets_that_rest_for_long…` starts 300 ms later. They demand the same. The first was wrong as it stood |
 | The older tests of overload | Yes | Unchanged, but they bypass `admit`. So they no longer show what a real gateway does in overload, and only `shedding.rs` does |
 | `P3/signed-twice-after-loss`, `receipt`, `judge_list`, and the shop's tests of U15, Z170 and Z1875 | Yes | Stricter |
+
 ## Siblings pass only copies
 
 These relied on [hashed homes](decisions/overload.md#siblings), which were the bug. All are in `gateway-rules/tests/gateway`. The tests with impatient wallets are unchanged.
@@ -2041,6 +2055,7 @@ Older tests of overload, such as `at_three_times_capacity_the_excess_waits_…`,
 
 The three tests whose attack was missing have it again: the slow reader holds back version 2's reports, and the other two also run under version 1. Those two still have no attack under version 2.
 `a_slow_round_is_not_taken_for_a_lost_one` fails under version 2, which is now an expected failure beside it, and part of Z702. The other weakenings stand, and are in [the gaps](../check/gaps.md).
+
 ## The walk of operators' acts no longer avoids Z4308
 
 `histories.rs` rebooted a machine that was given a volume from the other. It no longer does, which is stricter. Z4308's trap now also demands that the two logs be of one length.
@@ -2150,10 +2165,12 @@ Seventeen were planted in `071bd309`, one at a time. **Every test that each name
 ## Spare columns that a payout now names
 
 With [Z5614](bugs/Z5614-rows-with-no-yes-are-paid.md), three cases in `table/src/tests.rs` that expected a file to be read now expect a refusal, in `tests/spare_columns.rs`: `CT` under `state`, `Amount in EUR` and `fee_cents`. Each is still read with `--ignore-column`. No case that expected a refusal changed.
+
 ## Founding again, in 0.4.0
 
 `two_stores_and_a_shops_receipt…` asserted that a result is complete beside a vote with no certificate, which is [Z7120](bugs/Z7120-votes-with-no-receipt-are-called-complete.md).
 It now asserts that the result names that very transfer, and is complete once its receipt is added. Its balances are unchanged. The commit is "Count or name every byte when founding again".
+
 ## Version 8 of the shop's books
 
 In "Give each deposit and payout a state, and one gate".
@@ -2162,6 +2179,7 @@ In "Give each deposit and payout a state, and one gate".
 |---|---|---|
 | `all_that_was_acknowledged_is_back_before_the_first_answer`, and two in `table.rs` that compare all records | They leave out the new `first_number`, as they did `number` | Both leap at a restore. They now also demand the same `line_number` |
 | Those that write rows or older tables by SQL | They name the new columns | No assertion changed |
+
 ## Version 1 is deleted
 
 "Delete version 1 of the rules". Tests that ran in both versions now run once, with the same assertions. About 150 that tested fences, tenures, enrolment, leaving or the switch went with them, as did their models and about 80 planted bugs. These were ported, and now run under lineups for the first time.
@@ -2183,18 +2201,20 @@ In "Give each deposit and payout a state, and one gate".
 | The seeds of version 1, and of the switch | Deleted. `traps/switched.rs` and `keepers.rs` start from a network that has switched |
 | `old_stores.rs` | Each old store must first be refused, untouched, and then opens whole. Stores 2 to 5 have no peer to admit them, so `genesis balances` now shows their balances. Store 6 is raised to 7, where it had to stay 6 |
 | The outside check's `-upgrade-from` | It starts from 0.3.0, so `roster-version` is gone. The old wallet now also pays with `--direct`, vouches are on, and call-offs are not excused |
+
 ## An account's first run begins with a proof
 
-Commit "Pay no request that a hidden transfer may pay". Not yet judged by another model. [Z5816](bugs/Z5816-an-accounts-first-run-is-paid-twice.md) moves a first run of several payouts on by one slot.
+Commit "Pay no request that a hidden transfer may pay". [Z5816](bugs/Z5816-an-accounts-first-run-is-paid-twice.md) moves a first run of several payouts on by one slot.
 
 | Test | Change |
 |---|---|
 | `a_payout_that_a_written_off_slot_made_void_is_not_signed_again` | Its slots and its base are one higher. It asserts the same |
 | `an_indexer_that_pages_slowly_for_ever_holds_up_no_other_source` | The first of its 200 payouts is paid alone, so that the slot which it asserts stays the same |
 | `a_request_that_first_comes_after_a_write_off_is_not_paid_again` | It pruned only the proof's receipt, and passed if the write-off came before the payout's was fetched. A write-off now takes a read more, so it prunes both |
+
 ## Markers, and a reference that is paid once
 
-These come with "Let no signer pay twice, or share a transfer between ids". Another helper has yet to judge them.
+These come with "Let no signer pay twice, or share a transfer between ids".
 
 | Test | What changed, and why |
 |---|---|
@@ -2212,6 +2232,7 @@ These come with "Let no signer pay twice, or share a transfer between ids". Anot
 
 `prepared.test.ts` asserted that a prepared *order* makes no read, which is Z6009. Its tests now prepare a payment with no reference, and the first two pay that. Their assertions are unchanged.
 The commit is "Let one turn decide what TypeScript signs".
+
 ## Paused together
 
 "Let no snapshots or copies vouch for each other". `a_true_pause_keeps_its_life_beside_a_dark_validator` paused all three honest validators beside a dark one, and demanded a payment. That is what [Z7000](bugs/Z7000-two-snapshots-clear-each-other.md) looks like from inside. **It now demands that they wait,** and that their operators' word ends that. `a_true_pause_keeps_its_life` keeps the old assertions for one beside a dark validator, and for all four together.

@@ -1121,3 +1121,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7082](Z7082-markers-starve-each-other.md) | 2 | Processes that share a folder starve each other's markers | Fixed |
 | [Z7081](Z7081-a-refused-draft-is-signed.md) | 3 | An offline wallet signs a draft of 0.3.0 that it says it refused | Fixed |
 | [Z7083](Z7083-a-marker-is-signed-on-a-stale-read.md) | 3 | Beside a second copy, a payment with a marker can fail as if the disk were damaged | Fixed |
+| [Z5914](Z5914-search-misses-what-users-paste.md) | 3 | The dashboard's search misses a payment's id, a shortened address and a pasted receipt | Open |
+| [Z5915](Z5915-small-faults-of-the-pages.md) | 3 | The explorer counts a shop's payments to itself in its totals, and the dashboard has four smaller faults | Open |
+| [Z5702](Z5702-an-old-transaction-slows-every-write.md) | 3 | Whatever keeps PostgreSQL from cleaning old rows slows each of a shop's writes | Open |
+| [Z5701](Z5701-are-the-hiccups-our-own.md) | 3 | The thread that touches memory ahead may cause a machine's hiccups | Open |
+| [Z6010](Z6010-four-small-leads.md) | 3 | Four small leads from a review of the design | Partly fixed |
