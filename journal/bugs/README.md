@@ -962,7 +962,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5404](Z5404-the-grace-follows-the-catching-up.md) | 3 | The grace begins only after the catching up | Fixed |
 | [Z5301](Z5301-a-validator-that-shuns-never-recovers.md) | 2 | A validator that shuns a seat does not come back from a reboot | Fixed |
 | [Z6003](Z6003-honest-keys-shorten-a-forged-receipt.md) | 1 | Honest keys in office sign a short receipt for a transfer that never settled | Fixed |
-| [Z4881](Z4881-no-pruning-while-an-anchor-is-down.md) | 3 | A validator outgrows its disk budget while its anchor is down | Open |
 | [Z5306](Z5306-a-shop-that-goes-back.md) | 3 | A shop that goes back to 0.2.0 sends a `cancelling` payout | Fixed |
 | [Z5703](Z5703-a-url-with-a-port-and-no-host.md) | 3 | A PostgreSQL URL with a port and no host is refused | Fixed |
 | [Z5808](Z5808-a-contested-call-off-never-ends.md) | 2 | A contested call-off leaves its payout `cancelling` for good | Fixed |
@@ -1065,10 +1064,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7000](Z7000-two-snapshots-clear-each-other.md) | 1 | Two resumed snapshots clear each other | Fixed |
 | [Z7001](Z7001-a-crash-loop-uses-up-a-keys-lives.md) | 3 | After about 2,900 kills in one recovery, a key has no lives left, and nothing says so | Open |
 | [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Open |
-| [Z7003](Z7003-a-restored-store-claims-its-anchor-again.md) | 2 | An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less | Open |
 | [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Fixed for restored files |
 | [Z7003](Z7003-a-restored-store-claims-its-anchor-again.md) | 2 | An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less | Fixed |
-| [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Open |
 | [Z6004](Z6004-a-hidden-payout-is-paid-twice.md) | 1 | After a loss and a contest, a withdrawal is paid twice, and a cancelled one is paid | Fixed |
 | [Z7025](Z7025-a-power-cut-leaves-zeros-in-the-send-log.md) | 1 | A power cut leaves a hole in the send log, and a later restore undoes what was shown | Fixed |
 | [Z5213](Z5213-a-reference-is-paid-twice.md) | 1 | `lantern pay --reference`, repeated, pays twice | Fixed |

@@ -8,4 +8,4 @@
 - **Cause**, as read: the transfer is only in the keyring's outbox, and `Keyring` has no `cancel`.
 - **What might mend it:** add one, through the lent wallet.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/clients/z5210_keyring_cannot_cancel.py), which is expected to show it.
+No fix has been tried. **The test** is [its script](../../check/open-bugs/wallets/z5210_keyring_cannot_cancel.py), which is expected to show it.

@@ -8,4 +8,4 @@
 - **Cause**, as read: `Run::refuse` in `client/stream.rs` takes each off the stream. `Payer::send` then sends 64 at a time, each to that same gateway first.
 - **What might mend it:** stream refused transfers to the next gateway, unless the code is `conflict`.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/clients/z5215_one_gateway_stalls_a_keyring.py), which is expected to show it.
+No fix has been tried. **The test** is [its script](../../check/open-bugs/wallets/z5215_one_gateway_stalls_a_keyring.py), which is expected to show it.

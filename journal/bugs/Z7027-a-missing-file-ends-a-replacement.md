@@ -8,4 +8,4 @@
 - **Cause**, as read: `Turn::join` (`cli/src/holder.rs`) makes a missing file again from `last_ceremony`, which is the *first* ceremony. "Done" does not name the holders.
 - **What might mend it:** print the holders with "done", and "this ceremony had ended before". Have `replace` note its plan in the folder.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/clients/z7027_a_missing_file_ends_a_replacement.py), which is expected to show it.
+No fix has been tried. **The test** is [its script](../../check/open-bugs/wallets/z7027_a_missing_file_ends_a_replacement.py), which is expected to show it.

@@ -8,4 +8,4 @@
 - **Cause**, as read: `Holder::sign` (`custody/src/holder.rs`) uses only `share`, and never `part.confirmed`. The last confirmation exists only in that one folder and the file.
 - **What might mend it:** let a holder sign with a confirmed share, given a draft that proves the address funded. At least say "do not fund it until every holder has seen this".
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/clients/z7028_two_of_three_cannot_sign.py), which is expected to show it.
+No fix has been tried. **The test** is [its script](../../check/open-bugs/wallets/z7028_two_of_three_cannot_sign.py), which is expected to show it.

@@ -1,8 +1,8 @@
 """Z5210. The guide's way to cancel a keyring's payment cannot work. The restored wallet says that nothing is pending, and it is then paid."""
 
 import lantern_pay as lp
+from keyrings import client, folder, keyring, said, tried
 from lib import main, need
-from more import client, folder, keyring, said, tried
 
 
 def test(net):
