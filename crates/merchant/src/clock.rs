@@ -84,6 +84,11 @@ impl NetworkClock {
         })
     }
 
+    /// The later of this machine's time `now` and the network's. There is none until a gateway has said.
+    pub fn later(&self, now: Millis) -> Option<Millis> {
+        Some(now.max((*self.0.borrow())?.at(Instant::now())))
+    }
+
     /// A time that the network had reached at `instant`, if the clocks are known to agree.
     pub fn reached_at(&self, instant: Instant) -> Option<Millis> {
         let reading = self.0.borrow().filter(|it| it.agrees())?;

@@ -16,11 +16,12 @@ use serde_json::Value;
 use std::{
     collections::{HashMap, HashSet},
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 use tokio::{
     sync::mpsc::{Receiver, Sender, channel},
     task::JoinSet,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 /// The most first questions about one kind of item that the screen has at once, and the most repeated ones.
@@ -62,8 +63,11 @@ pub trait Screened: Record {
 
     fn question(&self, account: Address) -> Question;
 
-    fn note(books: &Books, all: &[Verdict<Self>])
-    -> impl Future<Output = Result<(), Error>> + Send;
+    /// Stores `all`, but for those whose ids it gives, which must be tried again.
+    fn note(
+        books: &Books,
+        all: &[Verdict<Self>],
+    ) -> impl Future<Output = Result<HashSet<String>, Error>> + Send;
 }
 
 impl Screened for Payout {
@@ -86,8 +90,9 @@ impl Screened for Payout {
         }
     }
 
-    async fn note(books: &Books, all: &[Verdict<Self>]) -> Result<(), Error> {
-        books.note_screened_payouts(all).await
+    async fn note(books: &Books, all: &[Verdict<Self>]) -> Result<HashSet<String>, Error> {
+        books.note_screened_payouts(all).await?;
+        Ok(HashSet::new())
     }
 }
 
@@ -111,7 +116,7 @@ impl Screened for Payment {
         }
     }
 
-    async fn note(books: &Books, all: &[Verdict<Self>]) -> Result<(), Error> {
+    async fn note(books: &Books, all: &[Verdict<Self>]) -> Result<HashSet<String>, Error> {
         books.note_screened_deposits(all).await
     }
 }
@@ -231,15 +236,22 @@ async fn store<R: Screened>(
     mut verdicts: Receiver<Verdict<R>>,
 ) -> Result<(), Error> {
     let mut batch = Vec::new();
-    while verdicts.recv_many(&mut batch, PAGE).await > 0 {
-        loop {
+    loop {
+        let patience = if batch.is_empty() {
+            Duration::MAX
+        } else {
+            IDLE_READ
+        };
+        if timeout(patience, verdicts.recv_many(&mut batch, PAGE)).await == Ok(0) {
+            return Ok(());
+        }
+        let deferred = loop {
             match R::note(books, &batch).await {
                 Err(Error::CatchingUp) => sleep(POLL).await,
                 outcome => break outcome?,
             }
-        }
-        let stored = batch.drain(..).map(|(it, _)| (it.place().1, Stage::Stored));
-        stages.lock().extend(stored);
+        };
+        let stored = batch.extract_if(.., |(it, _)| !deferred.contains(&it.place().1));
+        (stages.lock()).extend(stored.map(|(it, _)| (it.place().1, Stage::Stored)));
     }
-    Ok(())
 }

@@ -60,7 +60,7 @@ impl Loss {
         Ok(sql::put(db, &[HistoryCursor { id, cursor }]).await?)
     }
 
-    /// The times between which it may have taken lines of a statement. By resuming, the operator says that it has not.
+    /// The times between which it may have taken lines of a statement. They outlast the halt only as a gap (`periods.rs`).
     pub(super) fn possible_gap(&self) -> Option<(Millis, Millis)> {
         (self.is_halted && !self.is_elsewhere).then_some((self.whole_until, self.noticed_at))
     }

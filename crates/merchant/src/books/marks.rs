@@ -3,6 +3,7 @@
 use super::{
     Books, Write,
     lane_notes::{note, store},
+    screening::SCREEN,
     sql,
 };
 use crate::{Error, records::HistoryCursor};
@@ -54,6 +55,9 @@ impl Write<'_> {
         if note::<u128>(&mut self.db, name).await? < value {
             store(&mut self.db, name, &value).await?;
             self.heed_mark(name);
+            if name == SCREEN {
+                self.heed_screen(value);
+            }
             self.entry.marks.insert(name.into(), value);
         }
         Ok(())

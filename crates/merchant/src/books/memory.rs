@@ -31,6 +31,8 @@ pub(super) struct Memory {
     pub is_lapse_hidden: bool,
     /// What `lapses` was at the last check-in.
     pub checked_in_after: Option<u64>,
+    /// Whether they have ever said that there is a screen.
+    pub has_seen_screen: bool,
     /// How many times this process has checked in.
     pub check_ins: u64,
     /// What that was when the books were last compared with a quorum's count of the account's transfers.
@@ -54,6 +56,7 @@ impl Memory {
             self.lineage = lineage.into();
         }
         self.writes = totals.writes;
+        self.has_seen_screen |= totals.screened_since.is_some();
         self.number = self.number.max(totals.highest_number());
     }
 
@@ -110,7 +113,7 @@ impl Books {
         locked: &[SignedTransfer],
     ) -> Result<(), Error> {
         let mut write = self.write_payouts().await?;
-        write.treasury.certified_below = write.treasury.certified_below.max(certified_below);
+        write.note_settled_below(certified_below).await?;
         write.adopt(locked).await?;
         write.commit().await?;
         self.memory().surveyed_after = check_ins;

@@ -80,6 +80,13 @@ impl Write<'_> {
         self.raise(&gap(since), until.into()).await
     }
 
+    /// Notes that the books may lack whatever was recorded since they were last whole. The clock may have gone back with them.
+    pub(super) async fn note_gap_until_now(&mut self) -> Result<(), Error> {
+        let since = self.whole_until().await?;
+        let until = self.books.clock.later(self.now).unwrap_or(self.now);
+        self.note_gap(since, until).await
+    }
+
     /// A time that has surely come.
     pub(super) fn checked_now(&self) -> Millis {
         self.books.clock.checked(self.now).unwrap_or(0)

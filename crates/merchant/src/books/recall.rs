@@ -52,22 +52,24 @@ impl Books {
         let has_started = self.check_ins() == 0;
         let mut doubt = None;
         let (mut is_loss_new, mut is_loss_certain) = (false, false);
-        let mut mended = None;
+        let (mut mended, mut is_restored) = (None, false);
         for (log, held) in &logs {
             let has_shrunk = log.has_shrunk().await?;
             let is_mended = has_started && log.is_mended && *held <= log.first_end;
             let is_old = has_shrunk || (has_started && log.verdict == Verdict::Old && !is_mended);
             is_loss_new |= is_old;
             is_loss_certain |= log.went_back(is_old).await?;
-            if !log.has_key() {
-                continue;
-            }
-            mended = mended.or(is_mended.then_some(MENDED));
             let is_marked =
                 note(&mut write.db, COMMANDED).await? || !log.halt_marks().await?.is_empty();
             let at_start = write
                 .doubt_about(log, is_marked)
                 .filter(|_| has_started && !is_mended);
+            // Resuming is the only way on after a restore, so it cannot say that there was none.
+            is_restored |= at_start.is_some() && (log.is_copy || is_marked);
+            if !log.has_key() {
+                continue;
+            }
+            mended = mended.or(is_mended.then_some(MENDED));
             if at_start.is_some() && log.first_end < *held {
                 log.note_gap(*held).await?;
             }
@@ -101,6 +103,9 @@ impl Books {
         if doubt.or(mended).is_some() || is_for_loss || lacks_entries {
             write.inner.note_loss(true, lacks_entries).await?;
         }
+        if is_restored {
+            write.inner.note_gap_until_now().await?;
+        }
         // Resuming after a mere reboot must not also end a halt that the operator has not seen the reason for.
         let halt = halt.or(write.treasury.halted.clone());
         let reason = doubt.filter(|&doubt| doubt != REBOOTED || halt.is_none());
@@ -109,7 +114,7 @@ impl Books {
         }
         write.heed_marks().await?;
         // Its cause is about to be wiped out, so only the log can bring this halt through another restore.
-        write.inner.is_logged = doubt.or(mended).is_some();
+        write.inner.is_logged = doubt.or(mended).is_some() || is_restored;
         write.note_check_in(&logs).await?;
         write.inner.begin_era().await?;
 

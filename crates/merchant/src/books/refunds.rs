@@ -183,11 +183,6 @@ impl Write<'_> {
         Ok(!self.awaits_instances() && self.has_learnt_every_transfer().await?)
     }
 
-    pub(super) async fn needs_every_refund(&mut self) -> Result<(), Error> {
-        let knows = self.knows_every_refund().await?;
-        knows.then_some(()).ok_or(Error::CatchingUp)
-    }
-
     pub(super) async fn forgotten_refunds_to(
         &mut self,
         payers: &[Address],

@@ -3,11 +3,17 @@
 //! **[`PayoutWrite::divert_unscreened`] stands before every signature.** A payout that waits is `unsigned` with a problem.
 //! One that is refused is called off, so the refusal is as final as any cancellation.
 
-use super::{Books, Loss, Write, payout_write::PayoutWrite, sql, twins::discovered_like};
+use super::{
+    Books, Loss, Write, lane_notes::note, payout_write::PayoutWrite, sql, twins::discovered_like,
+};
 use crate::{
     Error, Payout, PayoutKind, PayoutStatus,
     records::{DepositStatus, Payment, Screening},
 };
+use std::collections::HashSet;
+
+/// The mark of the last start: twice its time, and one more if it had a screen. So it outlasts a restore.
+pub(super) const SCREEN: &str = "screen at start";
 
 /// The problem of a payout that waits for the screen.
 const UNSCREENED: &str = "the screen has yet to allow it";
@@ -60,30 +66,40 @@ impl Books {
         write.commit().await
     }
 
-    /// The same, for deposits.
+    /// The same, for deposits. Gives the ids of those that must wait on, since the books may lack a refund of theirs.
     pub async fn note_screened_deposits(
         &self,
         verdicts: &[(Payment, Option<bool>)],
-    ) -> Result<(), Error> {
+    ) -> Result<HashSet<String>, Error> {
         let mut write = self.write().await?;
-        write.needs_every_refund().await?;
-        let unasked = (!write.is_screened()).then_some(true);
-        let verdict =
-            |(it, word): &(Payment, Option<bool>)| Some((it.id.clone(), word.or(unasked)?));
-        write
-            .judge_deposits(verdicts.iter().filter_map(verdict).collect())
-            .await?;
-        write.commit().await
+        let known_from = write.refunds_known_from().await?;
+        let (due, early): (Vec<_>, Vec<_>) =
+            (verdicts.iter()).partition(|(it, _)| it.made_at >= known_from);
+        if due.is_empty() {
+            write.rollback().await?;
+        } else {
+            let unasked = (!write.is_screened()).then_some(true);
+            let verdict =
+                |(it, word): &(Payment, Option<bool>)| Some((it.id.clone(), word.or(unasked)?));
+            write
+                .judge_deposits(due.into_iter().filter_map(verdict).collect())
+                .await?;
+            write.commit().await?;
+        }
+        Ok(early.iter().map(|(it, _)| it.id.clone()).collect())
     }
 
     /// Credits the held deposit with `id`, unless that is done.
     pub async fn release(&self, id: &str) -> Result<(), Error> {
         let mut write = self.write().await?;
-        write.needs_every_refund().await?;
+        let known_from = write.refunds_known_from().await?;
         let found: Vec<Payment> = sql::find(&mut write.db, "id", &[id]).await?;
         let payment = found.first().ok_or(Error::NotFound("payment"))?;
         let refusal = match payment.deposit_status {
             Some(DepositStatus::Allowed | DepositStatus::Released) => return write.commit().await,
+            Some(DepositStatus::Held | DepositStatus::Waiting) if payment.made_at < known_from => {
+                return Err(Error::CatchingUp);
+            }
             Some(DepositStatus::Held) => {
                 if write
                     .forgotten_refunds_of(&found)
@@ -114,6 +130,10 @@ impl Write<'_> {
     /// Whether a new deposit must wait. Once a screen has gone, books that have gone back may meet one that it held, and
     /// that was refunded.
     pub(super) async fn makes_deposits_wait(&mut self) -> Result<bool, Error> {
+        // A log that is awaited may be the only one that knows of the screen.
+        if self.awaits_instances() && self.books.memory().has_seen_screen {
+            return Ok(true);
+        }
         if self.is_screened() || self.totals.unscreened_since.is_none() {
             return Ok(self.is_screened());
         }
@@ -121,12 +141,25 @@ impl Write<'_> {
         Ok(loss.is_some_and(|it| !it.is_reconciled) || !self.knows_every_refund().await?)
     }
 
-    /// Notes whether this instance, which is starting, has a screen.
-    pub(super) fn note_screen(&mut self) {
-        if self.books.config.screen.is_some() {
-            self.totals.screened_since.get_or_insert(self.now);
-        } else if self.totals.screened_since.take().is_some() {
-            self.totals.unscreened_since = Some(self.now);
+    /// Notes whether this instance, which is starting, has a screen, unless there never was one. A command is no instance.
+    pub(super) async fn note_screen(&mut self) -> Result<(), Error> {
+        let never_was = !self.is_screened() && self.totals.unscreened_since.is_none();
+        if never_was || self.books.instance.is_none() {
+            return Ok(());
+        }
+        let last: u64 = note(&mut self.db, SCREEN).await?;
+        let mark = self.now.max(last / 2 + 1) * 2 + u64::from(self.books.config.screen.is_some());
+        self.raise(SCREEN, mark.into()).await
+    }
+
+    /// Follows the mark [`SCREEN`], which has risen to `mark`.
+    pub(super) fn heed_screen(&mut self, mark: u128) {
+        let time = (mark / 2) as u64;
+        if mark % 2 == 1 {
+            self.totals.screened_since.get_or_insert(time);
+        } else {
+            self.totals.screened_since = None;
+            self.totals.unscreened_since = Some(time);
         }
     }
 }

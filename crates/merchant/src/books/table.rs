@@ -66,6 +66,9 @@ const READ: &str = "SELECT position, vouched_at, previous, hash, entry FROM \
         FROM lantern_send_log WHERE log = $1 AND position > $2 ORDER BY position LIMIT 1000) AS page \
     WHERE before < 4194304 ORDER BY position";
 
+/// What comes before each entry, so that a release which would misread it cannot parse it. Those of 0.3.0 are bare JSON.
+const STAMP: &str = "8 ";
+
 /// Tells servers apart, and needs no privilege.
 const STARTED_AT: &str =
     "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint";
@@ -335,8 +338,9 @@ impl Table {
                 ));
             }
             let unreadable = Error::TableUnfit("a later version of this program has written to it");
+            let json = entry.strip_prefix(STAMP).unwrap_or(&entry);
             page.entries
-                .push(serde_json::from_str(&entry).or(Err(unreadable))?);
+                .push(serde_json::from_str(json).or(Err(unreadable))?);
             page.has_gap |= !is_next;
             page.end = head;
         }
@@ -370,7 +374,8 @@ impl Table {
         entry: &Entry,
         timeline: Option<&str>,
     ) -> Result<Head, Error> {
-        let entry = serde_json::to_string(entry).expect("an entry is plain JSON");
+        let json = serde_json::to_string(entry).expect("an entry is plain JSON");
+        let entry = format!("{STAMP}{json}");
         let next = Head::after(&head.hash, head.position + 1, head.vouched_at, &entry);
         let values = [
             self.log.as_str().into(),

@@ -126,7 +126,12 @@ async fn deposits_check(
 ) -> Result<(bool, &'static str, &'static str), Error> {
     let overdue = format!("WHERE {WAITING_DEPOSITS} AND created_at < $1 LIMIT 1");
     let found: Vec<Payment> = merchant.books.select(&overdue, &[stale.into()]).await?;
-    let words = "A deposit has waited a minute for the screen.";
+    let words = match found.is_empty() || merchant.books.standing().await?.is_current() {
+        true => "A deposit has waited a minute for the screen.",
+        false => {
+            "A deposit has waited a minute, since the books lack a transfer that may have refunded it."
+        }
+    };
     Ok((!found.is_empty(), words, "payments?status=waiting"))
 }
 

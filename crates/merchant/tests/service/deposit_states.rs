@@ -457,3 +457,75 @@ async fn a_follower_sees_each_deposit_once_it_is_credited() {
     shop.linger().await;
     assert_eq!(shop.get("/v1/account").await["missing"], "0");
 }
+
+/// Z7073. The owner pays by hand while the service is down, and validators prune that receipt.
+#[tokio::test]
+async fn a_pruned_receipt_holds_up_only_the_deposits_that_it_could_refund() {
+    let mut shop = Shop::keyless().await;
+    let screen = Screen::new(&[(666, Refuse)]).await;
+    let link = shop.link_of("ada").await;
+    let paid = *shop.pay(NO_REFERENCE, 1_000).transfer();
+    shop.once("/v1/account", "received", "1000").await;
+    shop.stop().await;
+    let early = shop.pay(link["id"].as_str().unwrap(), 300);
+    let early = format!("/v1/payments/{}", Payment::id_of(early.transfer().slot()));
+    let by_hand = |sequence| Transfer {
+        sender: paid.recipient,
+        recipient: paid.sender,
+        sequence,
+        amount: 100,
+        ..paid
+    };
+    shop.committee.certify(by_hand(0), now());
+    shop.committee.pruned_below.send_replace(1);
+    shop.client = shop
+        .client
+        .clone()
+        .with_timeout(std::time::Duration::from_secs(2));
+    shop.restart_with(Some(&screen)).await;
+    eventually(async || (shop.get("/v1/treasury").await["certified_below"] == 1).then_some(()))
+        .await;
+    eventually(async || screen.words_on(&early).pop()).await;
+
+    let [allowed, held] = [shop.deposit(500).await, shop.deposit(666).await];
+    shop.once(&allowed, "customer", "ada").await;
+    shop.once(&held, "deposit_status", "held").await;
+    assert_eq!(shop.decide(&held, "release").await["customer"], "ada");
+    assert_eq!(shop.get(&early).await["deposit_status"], "waiting");
+    assert_eq!(shop.get("/v1/treasury").await["state"], "learning");
+
+    shop.committee.pruned_below.send_replace(0);
+    shop.once(&early, "customer", "ada").await;
+}
+
+/// Z7070.
+#[tokio::test]
+async fn a_restore_under_a_running_service_brings_back_no_screen() {
+    let (mut shop, _screen) = Shop::screened(1_000, &[]).await;
+    shop.dump().await;
+    shop.restart_with(None).await;
+    shop.revert().await;
+    shop.once(&shop.deposit(500).await, "customer", "ada").await;
+    shop.paid("w", 100).await;
+}
+
+/// Z7070. The first instance has yet to restart with the screen.
+#[tokio::test]
+async fn a_restore_under_a_running_service_takes_no_screen_away() {
+    let mut shop = Shop::funded(1_000).await;
+    let screen = Screen::new(&[(666, Refuse)]).await;
+    let old = shop.config.public_url.clone();
+    shop.dump().await;
+    shop.config.screen = Some(Endpoint::new(screen.url.clone()));
+    shop.start_as("b").await;
+    shop.config.public_url = old;
+    // With this write, the first instance learns of the second.
+    shop.link_of("ada").await;
+    shop.revert().await;
+    shop.treasury_once("signing").await;
+    let (withdrawal, deposit) = (shop.withdraw("w", 666).await, shop.deposit(666).await);
+    shop.linger().await;
+    assert_eq!(shop.get(&deposit).await["customer"], Value::Null);
+    assert_ne!(shop.get(&withdrawal).await["screening"], Value::Null);
+    assert!(shop.sent().is_empty());
+}

@@ -2027,3 +2027,38 @@ async fn a_service_with_its_log_in_files_signs_after_a_reboot() {
         "a reboot needs an operator"
     );
 }
+
+/// Z7071. The operator does as the guide says, and no transfer of the account's shows the restore.
+#[tokio::test]
+async fn a_snapshot_changes_no_period_that_has_ended() {
+    for mut shop in [Shop::open().await, Shop::keyless().await] {
+        shop.pay(NO_REFERENCE, 1_000);
+        shop.once("/v1/account", "received", "1000").await;
+        let early = now();
+        let kept = shop.default_statement_until(early).await;
+        let snapshot = shop.snapshot().await;
+        shop.pay(NO_REFERENCE, 500);
+        shop.once("/v1/account", "received", "1500").await;
+        let end = now() + 1;
+        shop.default_statement_until(end).await;
+
+        shop.roll_back(snapshot).await;
+        shop.lose_witnesses();
+        shop.execute("DELETE FROM birthmark; INSERT INTO birthmark VALUES (1)")
+            .await;
+        let wallet = shop.has_key.then_some(shop.wallet.as_path());
+        Merchant::halt_books(&shop.config, shop.client.network(), wallet, "Restored.")
+            .await
+            .unwrap();
+        shop.start().await;
+        shop.once("/v1/account", "received", "1500").await;
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        let answer = eventually(async || {
+            Some(shop.statement_until(end, "recorded").await)
+                .filter(|it| !it.contains("catching_up"))
+        })
+        .await;
+        assert!(answer.contains("may_be_forgotten"), "{answer}");
+        assert_eq!(shop.default_statement_until(early).await, kept);
+    }
+}

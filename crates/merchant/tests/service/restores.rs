@@ -47,7 +47,11 @@ impl Shop {
 
     /// Each file of the first instance's send log.
     pub fn read_send_log(&self) -> Vec<(Vec<u8>, PathBuf)> {
-        let files = fs::read_dir(self.send_log("a")).unwrap();
+        let folder = match self.config.send_logs.as_ref().filter(|_| !self.has_key) {
+            Some(logs) => logs.join("keyless.a"),
+            None => self.send_log("a"),
+        };
+        let files = fs::read_dir(folder).unwrap();
         let paths = files.map(|file| file.unwrap().path());
         paths.map(|path| (fs::read(&path).unwrap(), path)).collect()
     }

@@ -443,3 +443,24 @@ async fn signing_halts_once_when_the_tables_replica_is_promoted() {
     shop.paid("later", 300).await;
     assert_eq!(shop.sent(), [100, 200, 300]);
 }
+
+/// Z7072. Release 0.3.0 takes any JSON object for an entry, and refuses a table with any other row.
+#[tokio::test]
+async fn no_row_can_be_read_by_an_earlier_release() {
+    let Some(shop) = Shop::with_a_table().await else {
+        return;
+    };
+    shop.trade("new").await;
+    let mut db = PgConnection::connect(shop.config.send_log_table.as_ref().unwrap())
+        .await
+        .unwrap();
+    let rows: Vec<String> = sqlx::query_scalar("SELECT entry FROM lantern_send_log")
+        .fetch_all(&mut db)
+        .await
+        .unwrap();
+    assert!(!rows.is_empty());
+    assert!(
+        rows.iter()
+            .all(|row| serde_json::from_str::<Value>(row).is_err())
+    );
+}
