@@ -1123,7 +1123,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5702](Z5702-an-old-transaction-slows-every-write.md) | 3 | Whatever keeps PostgreSQL from cleaning old rows slows each of a shop's writes | Open |
 | [Z5701](Z5701-are-the-hiccups-our-own.md) | 3 | The thread that touches memory ahead may cause a machine's hiccups | Open |
 | [Z6010](Z6010-four-small-leads.md) | 3 | Four small leads from a review of the design | Partly fixed |
-| [Z7070](Z7070-a-restore-brings-back-a-removed-screen.md) | 2 | A restore brings back a screen that was removed, and nothing is credited or paid | Fixed |
-| [Z7071](Z7071-a-snapshot-changes-an-ended-statement.md) | 1 | After a snapshot of the shop's machine, an ended statement changes, with status 200 | Fixed |
+| [Z7070](Z7070-a-restore-brings-back-a-removed-screen.md) | 2 | A restore brings back a screen that was removed, and nothing is credited or paid | Partly fixed |
+| [Z7071](Z7071-a-snapshot-changes-an-ended-statement.md) | 1 | After a snapshot of the shop's machine, an ended statement changes, with status 200 | Partly fixed |
 | [Z7072](Z7072-a-rollback-misreads-the-table.md) | 3 | Back on 0.3.0, a send log in a table is misread, and a held deposit is credited | Fixed |
 | [Z7073](Z7073-a-pruned-receipt-stops-screened-deposits.md) | 2 | With a screen, one pruned outgoing receipt stops every deposit | Fixed |
+| [Z7086](Z7086-a-crossed-out-status-is-paid.md) | 1 | A payout pays a row whose status is `❌ Approved` | Fixed |
+| [Z7087](Z7087-ignoring-one-column-ignores-others.md) | 1 | `--ignore-column '#'` also ignores unnamed checkboxes | Fixed |

@@ -1,6 +1,6 @@
 # Z7071: After a snapshot of the shop's machine, an ended statement changes, with status 200
 
-> 2027-01-10, `6b8a55a2`. Rank 1. **Fixed.**
+> 2027-01-10, `6b8a55a2`. Rank 1. **Partly fixed.**
 
 **Found by** a model, as tester.
 

@@ -60,6 +60,11 @@ impl Ignored {
         let (lower, heading) = (name.to_lowercase(), plain(name));
         let mut words = lower.rsplit(|letter: char| !letter.is_alphanumeric());
         let last_word = words.find(|word| !word.is_empty()).unwrap_or_default();
+        // Headings with no word in them are all alike once they are plain.
+        let is_its_name = |it: &String| match heading.is_empty() {
+            true => it.trim() == name.trim(),
+            false => plain(it) == heading,
+        };
         Self {
             index,
             name: name.into(),
@@ -69,7 +74,7 @@ impl Ignored {
                     name.strip_suffix(end)
                         .is_some_and(|start| start.ends_with(char::is_lowercase))
                 }),
-            role: match waived.iter().any(|it| plain(it) == heading) {
+            role: match waived.iter().any(is_its_name) {
                 true => Role::Waived,
                 false => Role::of(name, money.asset),
             },

@@ -151,7 +151,8 @@ impl Role {
         let is_not_owed = match self {
             Self::Veto => !is_among(&lower, NO),
             Self::Consent => !is_among(&lower, YES),
-            Self::State => !is_among(&word, DUE),
+            // A sign at either end may cross it out.
+            Self::State => !is_among(&plain(text), DUE),
             Self::Name => word != "debit" && word != "skip" && is_among(&word, NOT_OWED),
             _ => is_among(&word, NOT_OWED),
         };

@@ -168,3 +168,35 @@ fn a_column_with_no_word_for_a_heading_may_only_number_the_rows() {
         assert!(said.contains("line 3"), "{said}");
     }
 }
+
+/// Bug Z7086.
+#[test]
+fn a_status_that_is_crossed_out_is_no_yes() {
+    for status in [
+        "❌ Approved",
+        "☐ Approved",
+        "Approved ✗",
+        "~~approved~~",
+        "!approved",
+    ] {
+        let said = payments(&with_column("status", ["Approved", status])).expect_err(status);
+        assert!(said.contains("line 3"), "{said}");
+    }
+}
+
+/// Bug Z7087.
+#[test]
+fn ignoring_one_heading_with_no_word_ignores_no_other() {
+    for other in ["", "?"] {
+        let text = with_column(&format!("#,{other}"), ["A7,TRUE", "B2,FALSE"]);
+        assert!(
+            payments_ignoring(&text, "#")
+                .unwrap_err()
+                .contains("column 2")
+        );
+    }
+    assert_eq!(
+        payments_ignoring(&with_column("#", ["A7", "B2"]), "#"),
+        Ok(clean())
+    );
+}
