@@ -21,7 +21,7 @@ A voter in life 0 has no claim, so a paused one looks like a doubter that has ye
 
 ## What it cost
 
-If over `f` validators with no anchors are paused for 8 s together, or their clocks jump so far, they need an answer from every peer. Beside a dark one, that takes `lantern trust`, as after a reboot. A test had demanded the opposite. Nothing was added to a payment's path.
+Validators with no anchors that are paused for 8 s together, or whose clocks jump so far, need an answer from every peer once they and the silent number `f + 2`: [Z7091](Z7091-two-pauses-beside-f-dark.md). We first wrote that it takes over `f` paused, which was wrong. Beside a dark one, that takes `lantern trust`, as after a reboot. A test had demanded the opposite. Nothing was added to a payment's path.
 
 ## What is left
 

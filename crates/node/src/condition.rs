@@ -39,6 +39,7 @@ impl Condition {
             (Self::Rules(Standing::In(Phase::Recovering)), Some(why)) => {
                 format!("recovering: {why}")
             }
+            (Self::Rules(Standing::In(Phase::Joining)), Some(why)) => format!("joining: {why}"),
             _ => self.to_string(),
         }
     }

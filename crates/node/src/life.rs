@@ -9,7 +9,7 @@ use serde::Serialize;
 pub(crate) struct LifeView {
     /// The life that it runs in or has claimed. It is text, since it can pass 2⁵³.
     life: Option<String>,
-    /// Why it has no admitted life yet, and what to do about that.
+    /// Why it has no admitted life yet, or waits after a pause, and what to do about that.
     pub waits_for: Option<String>,
     /// Until this time of day it backs no roster, since an earlier life may have.
     pub closed_until: Option<Millis>,
@@ -23,6 +23,8 @@ impl LifeView {
         let wait = Wait {
             stage: safety.life_stage(),
             has_claimed: safety.life().is_some(),
+            was_paused: !safety.wal().is_anchored()
+                && safety.stage_for_peers() < safety.life_stage(),
             voters: validator.voting_peers(),
             needed: reports_needed(network),
             with_word: network.quorum() - 1,
@@ -39,6 +41,8 @@ impl LifeView {
 struct Wait {
     stage: LifeStage,
     has_claimed: bool,
+    /// Whether only peers can show that it is no snapshot.
+    was_paused: bool,
     /// How many others vote, how many it needs, and how many it needs with its operator's word.
     voters: usize,
     needed: usize,
@@ -50,6 +54,12 @@ impl Wait {
         let Self { voters, needed, .. } = self;
         let short = format!("it needs a new life, and only {voters} other validators vote");
         Some(match self.stage {
+            LifeStage::Restarting | LifeStage::Voting if self.was_paused => {
+                "it was paused, and asks its peers whether it is an old snapshot. If several were paused, every other must \
+                 answer. If one will not return, and this machine has certainly not gone back, stop it, run `lantern trust`, \
+                 and start it"
+                    .into()
+            }
             LifeStage::Restarting | LifeStage::Voting => return None,
             _ if voters >= needed && self.has_claimed => {
                 "it has claimed a new life, and its peers are shutting out the earlier ones".into()
@@ -80,6 +90,7 @@ fn only_a_doubter_that_is_short_of_voters_is_told_to_vouch() {
         let wait = Wait {
             stage,
             has_claimed,
+            was_paused: false,
             voters,
             needed,
             with_word,
@@ -91,4 +102,17 @@ fn only_a_doubter_that_is_short_of_voters_is_told_to_vouch() {
         assert!(!explain(stage, voters).unwrap().contains("lantern trust"));
     }
     assert_eq!(explain(Restarting, 0), None);
+}
+
+#[test]
+fn so_is_one_that_waits_after_a_pause() {
+    let wait = Wait {
+        stage: LifeStage::Voting,
+        has_claimed: true,
+        was_paused: true,
+        voters: 3,
+        needed: 5,
+        with_word: 4,
+    };
+    assert!(wait.explain().unwrap().contains("lantern trust"));
 }

@@ -165,6 +165,21 @@ fn more_than_f_that_were_paused_wait_for_a_dark_validator_or_their_operators_wor
     bob_pays(&mut cluster, HONEST);
 }
 
+/// Bug Z7091.
+#[test]
+#[should_panic(expected = "they wait for the dark ones")]
+fn two_that_were_paused_beside_f_dark_resume() {
+    let resumes = |paused: &[ValidatorId]| {
+        let mut cluster = Cluster::new(Founding::new(7, &[100], Parameters::default()));
+        (5..7).for_each(|id| cluster.crash(id));
+        pause_together(&mut cluster, paused);
+        assert_eq!(cluster.count(0, Event::Paused), 1);
+        cluster.run_until(60_000, |it| !it.validator(0).safety().awaits_denials())
+    };
+    assert!(resumes(&[0]));
+    assert!(resumes(&[0, 1]), "they wait for the dark ones");
+}
+
 /// Bug Z7000. Nobody lies. Validator 3 has missed the payment, and validator 2, which remembers it, is cut off.
 #[test]
 fn two_snapshots_do_not_clear_each_other() {
