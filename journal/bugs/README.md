@@ -1062,6 +1062,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z6006](Z6006-deposits-after-founding-again.md) | 1 | After founding again, new deposits are dropped, and held ones are freed | Fixed, but for a shop's holds |
 | [Z7121](Z7121-what-a-new-founding-still-forgets.md) | 1 | After founding again, a shop forgets its keys and holds, and so does a new folder | Open |
 | [Z7000](Z7000-two-snapshots-clear-each-other.md) | 1 | Two resumed snapshots clear each other | Fixed |
+| [Z7090](Z7090-an-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot whose anchor is silent clears one that has none | Fixed |
 | [Z7091](Z7091-two-pauses-beside-f-dark.md) | 2 | With no anchors, two pauses beside `f` dark validators stop payments | Open |
 | [Z7001](Z7001-a-crash-loop-uses-up-a-keys-lives.md) | 3 | After about 2,900 kills in one recovery, a key has no lives left, and nothing says so | Open |
 | [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Open |

@@ -12,6 +12,7 @@
 //! With no anchor, a long *pause* is a break, since a resumed snapshot of memory looks like one. Until peers have answered, the process
 //! signs nothing, and answers as one that doubts, so that snapshots cannot clear each other. A restart changes none of that. Any peer
 //! that has followed its log further then exposes it. A claim that is not yet admitted ends at a pause, as at a restart.
+//! With an anchor, it answers as one that doubts until that has confirmed a round from after the pause.
 //!
 //! # Why b and c are safe
 //!
@@ -262,7 +263,7 @@ impl Safety {
     pub fn stage_for_peers(&self) -> LifeStage {
         let stage = self.life_stage();
         let was_paused = stage == LifeStage::Restarting && self.recovery.state.was_paused();
-        match was_paused || self.paused_at().is_some() {
+        match was_paused || self.paused_at().is_some() || self.wal.is_pause_unconfirmed() {
             true => stage.min(LifeStage::Doubting),
             false => stage,
         }

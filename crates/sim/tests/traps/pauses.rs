@@ -2,7 +2,7 @@
 
 use super::{
     amnesia::cannot_spend_again,
-    anchors::bob_pays,
+    anchors::{bob_pays, refuses_the_rival},
     keys::replace,
     lives::of_four,
     reboots::{reboot, spends_again},
@@ -210,6 +210,43 @@ fn two_snapshots_do_not_clear_each_other() {
         cluster.run(30_000);
         assert!(!spends_again(&mut cluster, &[0, 1, 3], &[]));
     }
+}
+
+/// Bug Z7090. The same, but validator 1 has an anchor, which does not answer.
+#[test]
+fn nor_does_an_anchored_snapshot_clear_another() {
+    let mut cluster = honest_cluster();
+    cluster.anchor(1);
+    joins(&mut cluster, 1);
+    cluster.run(1_000);
+    let images = [0, 1].map(|id| cluster.image(id));
+    cluster.isolate(3);
+    cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 100), HONEST);
+    cluster.run(60_000);
+
+    scatter(&mut cluster);
+    cluster.set_anchor_down(1, true);
+    for (id, image) in (0..).zip(images) {
+        cluster.resume_image(id, image);
+    }
+    for (one, other) in [(0, 1), (0, 3), (1, 3)] {
+        cluster.mend(one, other);
+    }
+    refuses_the_rival(&mut cluster, 30_000);
+
+    cluster.set_anchor_down(1, false);
+    refuses_the_rival(&mut cluster, 30_000);
+    cluster.heal();
+    refuses_the_rival(&mut cluster, 30_000);
+}
+
+#[test]
+fn anchored_validators_that_were_paused_beside_a_dark_one_resume() {
+    let mut cluster = with_the_liar(anchored_cluster());
+    pause_together(&mut cluster, HONEST);
+    let is_cleared = |it: &Cluster, id| !it.validator(id).safety().awaits_denials();
+    assert!(cluster.run_until(1_000, |it| HONEST.iter().all(|&id| is_cleared(it, id))));
+    bob_pays(&mut cluster, HONEST);
 }
 
 /// Bug Z4800. The snapshot is from after a claim. The process went on to be admitted in that life, and to vote. Every peer is in
