@@ -193,3 +193,34 @@ fn a_restored_store_sits_out_one_quarantine_however_often_it_loads() {
     votes_within(&mut cluster, 0, 2 * RECOVERY);
     assert!(cluster.count(0, Event::Installed) > 0);
 }
+
+/// It claims a life, and then installs a checkpoint. Another process may have been admitted during a break between the two.
+#[test]
+fn a_claim_outlives_a_load_but_no_break() {
+    for breaks in [false, true] {
+        let mut cluster = super::anchors::anchored();
+        cluster.crash(0);
+        prune(&mut cluster, &[1, 2, 3], 3);
+        lose_store(&mut cluster, 0);
+        assert!(cluster.run_until(20_000, |it| it.is_running(0)));
+        cluster.stall_jobs(0, 15_000);
+        for _ in 0..20 {
+            bob_pays(&mut cluster, &[1, 2, 3]);
+            cluster.run(500);
+        }
+        let claimed = cluster
+            .validator(0)
+            .safety()
+            .life()
+            .expect("it has claimed");
+        assert_eq!(cluster.count(0, Event::Installed), 0);
+
+        if breaks {
+            cluster.set_anchor_row(0, cluster.anchor_row(0));
+        }
+        joins(&mut cluster, 0);
+        assert!(cluster.count(0, Event::Installed) > 0);
+        let admitted = cluster.validator(0).safety().life();
+        assert_eq!(admitted != Some(claimed), breaks);
+    }
+}
