@@ -2241,3 +2241,24 @@ The commit is "Let one turn decide what TypeScript signs".
 
 - **`sdk/typescript/test/chaos.ts`** counted a payout's repeated markers as payments made twice: 1,771 names for 1,781 transfers. It now leaves out transfers of one unit to oneself that bear a nonce. No row or order of that test has one.
 - **`a_frozen_recipient_is_paid_with_a_warning_…`** started three of four validators on a network that a roster had switched. Such stores now take a life at their first start, which needs all four. It starts four, and kills the fourth before anything else. No assertion changed.
+
+## Verdicts on the tests that 0.4.0 changed
+
+Models that made none of these changes judged them. Most verdicts are in [their record](runs/breaking-the-fixes-of-0.4.0.md), and these are the rest. By reading the diffs, but for the backup, which was run.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `chaos.ts` | **As strict** on payments | Rows have `reference(id * 1000 + row)`, which begins with zeros, and orders go to Bob, so the filter hides neither. Markers still count in "signed once" and "all that was sent settled". It puts no bound on markers, so it cannot see Z7082 |
+| Its ten repeated names | **Markers are the likely cause, but that is not proved** | A marker's reference is a hash of the account and the row's key, so one that is paid again repeats its name, and the two `payWithRust` loops do take the slot after it. No other honest transfer there repeats a name. But the old assertion kept only two counts, and ten rows or orders paid twice would give the same. Only a pass of the new test shows it. I did not run that |
+| `a_frozen_recipient_…` | **As strict** | Validator 3 is killed before either rival is sent, so it holds neither. The split, the hidden rosters and both assertions are unchanged. It no longer shows, in passing, that three of four can make a first start on such a network, which 0.3.0 could |
+| `last_months_…` | **As strict** | January is a marker and `len` rows, and February's marker is `len + 1`. So `len + 2` to `len + paid + 1` is exactly February's. Both refusals, the counts and the balance stay |
+| `a_payout_that_stops_again_…` | **As strict** | Marker 0, rows 1 to 3, marker 4, so February's row is 5. The assertions stay |
+| `holders_thaw_…` | **As strict** | Only the set-up changed, and it still yields two signed rivals |
+| The dashboard's second payer | **As strict** | The shop still gets a second transfer for the invoice. `office.js` only gains an option, and `screening.test.js` is new, so the suite is stricter |
+| The explorer's altered receipt | **As strict** on verifying | Both assertions stay. The wait steps round a real, small fault: the first screen takes the focus from someone who is typing. Nothing tests that |
+| `pauses.rs`, reversed | **Stricter on safety, weaker on liveness, and rightly** | The old demand cannot hold beside `two_snapshots_do_not_clear_each_other`. Its assertions stay for one beside a dark validator, and for all four. But three paused beside a dark one now wait for an operator, which narrows B7, R1 and N3, and `bob_pays` follows only the word. The name says "wait for a dark validator *or*…", and this test never brings the dark one back. It checks the wait at validator 0 alone |
+| The hoarders' seeds | **Weaker, because** `admitted_a_forgotten_transfer` may now be reached once in 600 seeds, and not once in 200 | Only that check of coverage is looser. Every seed that runs must still keep the promises, and no fewer run. Asking for 3, as for `report_refused`, would be as strict, and 21 hits in 500 should allow it |
+| The third-rival trap | **Weaker, because** it no longer fails if reports drop third rivals | Its text is unchanged, but its planted bug `third-rivals-are-not-reported` was deleted. The code lives on (`others` in `safety/src/state/locks/lock.rs`, line 117). Plant that bug in `lives/report.rs` and add a test that catches it, or list it in `check/gaps.md` |
+| The new backup command in Z7064's script | **As strict,** for the new guide | It adds only the watermark's copy, taken first. With those lines, 0 of 40 backups under load spoilt a merge. A backup by 0.3.0's command is no longer tested, and can still give exit 3. The changelog says so, and it errs on the safe side |
+
+The hoarders' seeds now ask for three, as that verdict says. The third rival is among [the gaps](../check/gaps.md).

@@ -1108,7 +1108,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5206](Z5206-a-till-never-follows-keys.md) | 3 | A browser till never follows a change of keys | Fixed |
 | [Z5902](Z5902-paid-before-looks-like-paid-twice.md) | 3 | A second device says a plain "Paid" for a request that the first has paid | Fixed |
 | [Z5903](Z5903-six-slips-of-the-browser-wallet.md) | 3 | Six smaller faults of the browser wallet | Fixed |
-| [Z7060](Z7060-a-standby-claims-before-it-has-caught-up.md) | 3 | A standby on a slow link claims its seat before it has caught up | Fixed |
+| [Z7060](Z7060-a-standby-claims-before-it-has-caught-up.md) | 3 | A standby on a slow link claims its seat before it has caught up | Partly fixed |
 | [Z7062](Z7062-rows-under-no-heading-are-paid.md) | 1 | Rows that say `no` are paid if their column has no heading | Fixed |
 | [Z7066](Z7066-go-takes-latin-1.md) | 3 | The Go verifier takes JSON that is not UTF-8 | Fixed |
 | [Z7063](Z7063-a-newcomer-cannot-shorten-an-old-receipt.md) | 3 | A validator that began from a checkpoint gives no share for a receipt from before a change of keys, so with `f` down that cannot be shortened | Open |

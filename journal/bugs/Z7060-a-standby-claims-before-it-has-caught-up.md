@@ -1,8 +1,8 @@
 # Z7060: A standby on a slow link claims its seat before it has caught up
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Partly fixed.**
 
-**Found by** a model, as a tester of the fix of [Z5404](Z5404-the-grace-follows-the-catching-up.md), which had brought it. No release has it.
+**Found by** a model, as a tester of the fix of [Z5404](Z5404-the-grace-follows-the-catching-up.md), which had brought the early claim.
 
 **How it showed.** Among six, with one dark, a standby started behind links of 40 KB/s. It claimed far from caught up. The running validator stopped, waited 16 s, and took its seat back. Every payment waited 25 to 28 s.
 
@@ -13,3 +13,8 @@
 **The cost.** A slow catching up claims after about 2 s, and not 1. On an idle network the grace again follows the catching up, as in 0.3.0.
 
 **The test** is `a_standby_that_is_behind_benches_no_running_validator`, in `sim/tests/traps/graces.rs`. Z5404's own test had an idle network, and now has payments.
+
+## What is left
+
+The standby now claims when 0.3.0's does, once it has caught up, and it votes 9 s later. But the benched process waits only 16 s for a position in the new life, and behind such links it may see none in time.
+It then takes the seat back, and payments wait 20 to 25 s in all. [The tester's script](../../check/open-bugs/nodes/z7060_a_standby_claims_before_it_catches_up.py) showed that in three runs of four on a debug build, and in one of three on 0.3.0's release build. That cause is only inferred from the times.

@@ -29,3 +29,5 @@ An anchor that goes back with the snapshot confirms it: [U3](U3-anchor-and-disk-
 ## Tests
 
 `nor_does_an_anchored_snapshot_clear_another`, in [`traps/pauses.rs`](../../crates/sim/tests/traps/pauses.rs), with the planted bug `an-anchored-snapshot-answers-as-a-voter`. Beside it, `anchored_validators_that_were_paused_beside_a_dark_one_resume`.
+
+A second reader, which is a model, read the change and ran nothing. It only ever lowers the stage that peers are told, and the next confirmed round ends that. The model has not been extended to it.

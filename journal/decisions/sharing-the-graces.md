@@ -39,3 +39,16 @@ We added one thing to the patch: a claim now leaves as soon as it is durable, an
 0.2.0 recovered in 7.2 s. With the default genesis the grace alone is 8 s, and a voter reports a second after its floor has risen, so that most of its locks have settled. Less than 9 s needs smaller bounds in the genesis, or a liar that can void slow batches.
 
 Graces and gathered reports are still only in memory, so installing a checkpoint drops them.
+
+## `every-fault`, unchanged
+
+    taskset -c 0-11 lantern-lab scenario scenarios/every-fault.toml
+
+| Build | Machine | Result | p99, in s | The slowest, against 16 s |
+|---|---|---|---|---|
+| `6aacaaf1` | 12 cores that builds and tests shared, at a load of over 100 | **Failed** P5 and both limits. It settled about 11,000 a second of 15,000. All four recoveries ended, and nine ledgers agreed | | 76 |
+| `877b8392` | 12 of 32 idle cores, with no IFMA | Passed, three times of three | 8.3; 8.4; 8.7 | 12.6; 12.0; 13.1 |
+| `6b8a55a2`, in turn with it | The same | **Passed too,** three times of three | 10.5; 8.5; 9.8 | 13.3; 12.3; 12.7 |
+
+So an idle machine does not show the stall, and these runs show only that nothing got worse. The stall came on busy machines. That it is mended rests on the tester's runs of its patch, on the traps, and on the one starved run, in which every recovery ended.
+The rule for claiming early has since become stricter, and about a second slower: see [Z7060](../bugs/Z7060-a-standby-claims-before-it-has-caught-up.md).
