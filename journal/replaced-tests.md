@@ -2262,3 +2262,7 @@ Models that made none of these changes judged them. Most verdicts are in [their 
 | The new backup command in Z7064's script | **As strict,** for the new guide | It adds only the watermark's copy, taken first. With those lines, 0 of 40 backups under load spoilt a merge. A backup by 0.3.0's command is no longer tested, and can still give exit 3. The changelog says so, and it errs on the safe side |
 
 The hoarders' seeds now ask for three, as that verdict says. The third rival is among [the gaps](../check/gaps.md).
+
+## An id that its marker shows to be paid
+
+`what_cannot_be_paid_is_not_signed_and_an_order_from_elsewhere_is_unsure` demanded `unsure` when a restored keyring repeated an id with a reference. Since [Z7080](bugs/Z7080-a-marker-stretches-the-word.md) it finds that payment. The test now demands the first transfer for that id, `unsure` for another id with the same contents, and the same balance.

@@ -104,3 +104,22 @@ In 9,009 payments, no receipt or read was wrong, and every ledger matched. Nobod
 ### Leads left
 
 Two slow loads as pauses (Z7091). `vacancy.rs` of 877b8392 was only skimmed. Liars, and rivals, during a mixed upgrade. Stores older than 0.2.0's.
+
+## The fixes of those finds, at `1d1281fb`
+
+A fifth model found Z7085 to Z7089, of which Z7085, Z7086 and Z7088 came with the fixes. Nobody has tried to break their own fixes, or those of Z7070 to Z7073 and Z7090.
+
+### What held
+
+- The scripts of Z7080 to Z7083, Z7061 and Z7062 exit with 0.
+- One run of break3's `storm_with_references.py 80`, with its checker, found nothing.
+- An approval outlives a kill, and not the guide's backup unpacked with no `recover`, with or without an anchor (`lead_approvals.py`).
+- I found no fault in fff0d5d4, or in the offline wallet's change, by reading.
+
+### Leads, not shown
+
+- `Vacancy` may take old answers that arrive just after a reset for movement. Three runs with a payment every 3 to 6 s showed no early claim (`lead_standby.py`). In one, at 15 KB/s, the standby said for 110 s that "only 0 other validators vote", which was false.
+- `roster revoke` now loads the key file, so it should fail if that is missing, while the validator still backs the draft.
+- An offline wallet never calls `former::check_unpaid`, so it may sign an old order again after founding again.
+- In an unnamed column, any numbers pass once one exceeds 1, such as `2, 1, 0, 1`.
+- A holder of `.marking` that is paused should cost each waiter three quarters of its timeout, and then bring Z7082 back.

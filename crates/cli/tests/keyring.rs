@@ -285,13 +285,15 @@ async fn what_cannot_be_paid_is_not_signed_and_an_order_from_elsewhere_is_unsure
         reference: Reference([7; 16]),
         ..it.to_bob(id, 10)
     };
-    keyring.pay(0, order("a")).await.unwrap();
+    let paid = keyring.pay(0, order("a")).await.unwrap();
     let restored = it.open("restored", 2).await;
     assert_eq!(
-        restored.pay(0, order("a")).await.unwrap_err().code(),
+        restored.pay(0, order("b")).await.unwrap_err().code(),
         "unsure"
     );
     restored.not_paid_before().pay(0, order("b")).await.unwrap();
+    // Its marker tells it from the other.
+    assert_eq!(restored.pay(0, order("a")).await.unwrap(), paid);
     assert_eq!(it.bob_got(), 20);
 }
 

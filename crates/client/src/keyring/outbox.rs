@@ -67,9 +67,10 @@ pub fn behind(db: &Connection, nexts: Vec<(u32, u64)>) -> Result<Vec<(u32, u64)>
 fn paid_from_another(db: &Connection, account: u32, asked: Asked<'_>) -> Result<Option<Earlier>> {
     let mut select = db.prepare_cached(
         "SELECT signed, (SELECT substr(signed, 81, 16) FROM sent
-                         WHERE account = it.account AND sequence = it.sequence - 1 AND bundle NOTNULL AND ?4)
+                         WHERE account = it.account AND sequence = it.sequence - 1 AND bundle NOTNULL AND ?4 NOTNULL) AS before
          FROM sent AS it INDEXED BY payees
-         WHERE substr(signed, 41, 40) = ?1 AND reference NOTNULL AND key ISNULL AND (account != ?2 OR ?4)
+         WHERE substr(signed, 41, 40) = ?1 AND reference NOTNULL AND key ISNULL
+           AND (account != ?2 OR (reference = ?5 AND before = ?4))
          ORDER BY rowid DESC LIMIT ?3",
     )?;
     let Transfer {
@@ -79,15 +80,14 @@ fn paid_from_another(db: &Connection, account: u32, asked: Asked<'_>) -> Result<
         encode(&(recipient, amount)),
         account,
         LOOKALIKES,
-        asked.marker().is_some()
+        asked.marker().map(|it| it.reference.0),
+        asked.transfer.reference.0
     ])?;
     while let Some(row) = rows.next()? {
         let transfer = column::<SignedTransfer>(row, 0)?.transfer;
         let (theirs, before) = (Asked { transfer, ..asked }, row.get::<_, Option<_>>(1)?);
         let follows = |marker: Transfer| before == Some(marker.reference.0);
-        let may_be_it = transfer.sender != asked.transfer.sender
-            || transfer.reference == asked.transfer.reference;
-        if may_be_it && theirs.marker().is_none_or(follows) {
+        if theirs.marker().is_none_or(follows) {
             let key = asked.key.map(Into::into);
             return Ok(Some(Earlier {
                 transfer,

@@ -15,7 +15,7 @@ use super::{
 use crate::Error;
 use lantern_protocol::{SignedTransfer, Transfer, entropy};
 use lantern_wallet_rules::{is_marker, marker, order_of};
-use std::slice;
+use std::{path::PathBuf, slice, time::Duration};
 use tokio::time::{Instant, sleep};
 
 impl Wallet {
@@ -30,22 +30,33 @@ impl Wallet {
         }
         // No other task may take the slot after the marker. If another process does, this pays a new one.
         let _alone = self.signing.write().await;
-        let _turn = self.turn_to_mark().await?;
+        let _turn = self.turn_to_mark(self.client.time_left() * 3 / 4).await?;
         let mark = || Box::pin(self.mark(payments, &vet));
         self.vet_and_sign_now(payments, mark).await
     }
 
+    /// Lets another process's marker get its payment signed. Most folders have never paid one.
+    pub(super) async fn give_way_to_markers(&self) -> Result<(), Error> {
+        if self.marking_path().exists() {
+            self.turn_to_mark(self.client.time_left() / 8).await?;
+        }
+        Ok(())
+    }
+
     /// Processes that share the folder mark in turn, or each would take the slot after another's marker. Nothing but speed rests on
     /// that, so one that is paused is waited for only so long.
-    async fn turn_to_mark(&self) -> Result<Option<Lock>, Error> {
-        let path = outbox_path(&self.folder, self.client.network()).with_extension("marking");
-        let until = Instant::now() + self.client.time_left() * 3 / 4;
+    async fn turn_to_mark(&self, wait: Duration) -> Result<Option<Lock>, Error> {
+        let (path, until) = (self.marking_path(), Instant::now() + wait);
         loop {
             match Lock::try_take(&path)? {
                 None if Instant::now() < until => sleep(PAUSE).await,
                 turn => return Ok(turn),
             }
         }
+    }
+
+    fn marking_path(&self) -> PathBuf {
+        outbox_path(&self.folder, self.client.network()).with_extension("marking")
     }
 
     /// The marker of the first of `payments` that needs one.

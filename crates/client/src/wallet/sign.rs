@@ -45,6 +45,7 @@ impl Wallet {
         vet: impl Fn() -> F,
     ) -> Result<(Vec<SignedTransfer>, usize), Error> {
         let _shared = self.signing.read().await;
+        self.give_way_to_markers().await?;
         self.vet_and_sign_now(payments, vet).await
     }
 

@@ -194,6 +194,27 @@ async fn an_old_folder_and_a_new_one_refuse_an_id_that_another_account_has_paid(
     }
 }
 
+/// Bug Z7088. Account 0 has since paid the same more often than are tried.
+#[tokio::test]
+async fn an_accounts_own_lookalikes_hide_no_id_that_another_has_paid() {
+    let scene = Scene::new();
+    let first = open(&scene, scene.folder.path(), Honest).await;
+    first.pay(1, bill(1, Some("withdrawal"))).await.unwrap();
+    let restored = folder(&scene);
+    let keyring = open(&scene, restored.path(), Honest).await;
+    keyring.pay(1, payment(20, "catches up")).await.unwrap();
+
+    let recipient = payment(1, "").recipient;
+    let paid = (0..260).map(|slot| Transfer {
+        recipient,
+        ..scene.elsewhere(slot, 1).transfer
+    });
+    (scene.fake.ledger().settled).extend(paid.map(|it| (it.slot(), it)));
+    keyring.pay(0, payment(20, "fetches those")).await.unwrap();
+    let again = keyring.pay(0, bill(1, Some("withdrawal"))).await;
+    assert!(matches!(again, Err(Error::KeyReused(_))), "{again:?}");
+}
+
 #[tokio::test]
 async fn it_is_unsure_while_nobody_shows_what_another_account_has_paid() {
     let scene = Scene::new();

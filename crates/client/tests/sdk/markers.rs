@@ -122,3 +122,22 @@ async fn a_marker_is_not_signed_for_a_slot_that_an_indexer_has_just_shown_taken(
     let receipt = wallet.pay(billed(100, "rent")).await.unwrap();
     assert_eq!(receipt.transfer().sequence, 42);
 }
+
+/// Bug Z7085. The test holds the lock, as another process does between its marker and its payment.
+#[tokio::test]
+async fn a_plain_payment_leaves_the_slot_after_a_marker() {
+    use std::time::Duration;
+    let scene = Scene::new();
+    let client = scene.fake.client(&[Honest]).await;
+    let client = client.with_timeout(Duration::from_secs(3_600));
+    let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+    let name = format!("outbox-{}.marking", scene.fake.network.id());
+    let marking = std::fs::File::create(scene.folder.path().join(name)).unwrap();
+    marking.lock().unwrap();
+
+    let mut paying = Box::pin(wallet.pay(payment(100, "plain")));
+    let early = tokio::time::timeout(Duration::from_secs(2), &mut paying).await;
+    assert!(early.is_err() && scene.fake.ledger().seen.is_empty());
+    marking.unlock().unwrap();
+    paying.await.unwrap();
+}
