@@ -2266,3 +2266,4 @@ The hoarders' seeds now ask for three, as that verdict says. The third rival is 
 ## An id that its marker shows to be paid
 
 `what_cannot_be_paid_is_not_signed_and_an_order_from_elsewhere_is_unsure` demanded `unsure` when a restored keyring repeated an id with a reference. Since [Z7080](bugs/Z7080-a-marker-stretches-the-word.md) it finds that payment. The test now demands the first transfer for that id, `unsure` for another id with the same contents, and the same balance.
+A model that did not make the change judged it as strict, and slightly stricter on which transfer is returned. It no longer asks for that id as a restored keyring's first call.
