@@ -264,6 +264,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../ch
 
 | Page | What was run |
 |---|---|
+| [What the fixes of 0.4.0 cost](runs/what-the-fixes-of-0.4.0-cost.md) | Payments, invoices and withdrawals beside 0.3.0. Withdrawals may be slower. |
 | [Breaking the fixes of 0.4.0](runs/breaking-the-fixes-of-0.4.0.md) | Recovery, files, the shop, the signers and nine rolling upgrades: what the fixes broke, and verdicts on changed tests. |
 | [Three testers of 0.3.0](runs/three-testers-of-0.3.0.md) | Thirteen records against the promises, power cuts, S3 and the package: 22 finds, and what held. |
 | [The check of `9c5cc362`](runs/checking-9c5cc362.md) | Version 2, private snapshots and a change of keys under faults: no double spend, four finds, and no run of the outside check that passed. |
