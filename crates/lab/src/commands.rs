@@ -17,6 +17,7 @@ pub mod scenario;
 pub mod sim;
 pub mod solo;
 pub mod state;
+pub mod steal;
 pub mod subscribers;
 pub mod treasury;
 pub mod up;

@@ -12,7 +12,7 @@ use crate::{
     measure::{Micros, SECOND},
     testnet::{Conduct, Node, Spec},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::Millis;
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,8 @@ pub enum Fault {
     Split,
     /// It is killed, and loses its witness, as when its machine boots.
     Reboot,
+    /// So many percent of every core that it may use are taken, from whatever else runs there too.
+    Steal,
 }
 
 /// How long after the load a fault ends that lasts for the rest of it. The last payments then do without the node too.
@@ -118,7 +120,7 @@ pub struct Mark {
 #[group(skip)]
 pub struct Options {
     /// Kill, pause, cut off, restart, wipe and roll back nodes, as drawn from this seed.
-    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "hang_gateway_at", "cut_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze", "rolling_restart"])]
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "hang_gateway_at", "cut_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze", "steal", "rolling_restart"])]
     pub chaos: Option<u64>,
     /// Cut one honest validator off for this long, from ten seconds in.
     #[arg(long, value_name = "SECONDS")]
@@ -150,8 +152,11 @@ pub struct Options {
     /// Freeze K honest validators at once, for S seconds.
     #[arg(long, value_name = "K@T+S", value_parser = count_at_for, conflicts_with = "kill_validators")]
     freeze: Option<(usize, u64, u64)>,
+    /// Take P percent of the cores of one honest validator, for S seconds. On one machine, give --cores too.
+    #[arg(long, value_name = "P@T+S", value_parser = count_at_for, conflicts_with_all = ["kill_validators", "freeze"])]
+    steal: Option<(usize, u64, u64)>,
     /// Restart every honest validator and every gateway in turn, evenly over the load.
-    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "hang_gateway_at", "cut_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze"])]
+    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "hang_gateway_at", "cut_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze", "steal"])]
     rolling_restart: bool,
 }
 
@@ -250,6 +255,7 @@ impl Options {
             let until = Some(at.saturating_add(seconds).saturating_mul(SECOND));
             spread(&honest, count).try_for_each(|node| add(node, Fault::Pause, at, until))?;
         }
+        plan.extend(self.theft(&honest, span)?);
         if self.rolling_restart {
             let nodes: Vec<_> = honest.iter().copied().chain(spec.gateways()).collect();
             let step = span / (nodes.len() as u64 + 1);
@@ -265,6 +271,19 @@ impl Options {
             ));
         }
         Ok(plan)
+    }
+
+    fn theft(&self, honest: &[Node], span: Micros) -> Result<Option<Episode>> {
+        let Some((percent, at, seconds)) = self.steal else {
+            return Ok(None);
+        };
+        let [from, lasting] = [at, seconds].map(|time| time.saturating_mul(SECOND));
+        ensure!(from < span, "a fault is due after the load has ended");
+        let victim = honest.last().context("there is no honest validator")?;
+        Ok(Some(Episode {
+            amount: Some(percent.try_into()?),
+            ..Episode::new(*victim, Fault::Steal, from, from.saturating_add(lasting))
+        }))
     }
 }
 
@@ -290,7 +309,7 @@ impl Episode {
 impl Fault {
     /// Whether it strikes a whole machine. The lab cannot inject those, so whoever runs the machines must.
     pub fn strikes_machine(self) -> bool {
-        self.has_amount()
+        self.has_amount() && self != Self::Steal
             || matches!(
                 self,
                 Self::PowerCut | Self::FullDisk | Self::Unheard | Self::Isolate | Self::Split
@@ -299,7 +318,10 @@ impl Fault {
 
     /// Whether a scenario must say how much.
     pub fn has_amount(self) -> bool {
-        matches!(self, Self::SlowDisk | Self::Skew | Self::Lossy)
+        matches!(
+            self,
+            Self::SlowDisk | Self::Skew | Self::Lossy | Self::Steal
+        )
     }
 
     /// Whether it cuts validators off, so that they are timed as they catch up.

@@ -71,6 +71,8 @@ enum Command {
     Floor(commands::floor::Args),
     /// Run any program on the hosts of an emulated wide area.
     Wan(commands::wan::Args),
+    /// Take a share of these cores, as a hypervisor would, until killed.
+    Steal(commands::steal::Args),
     /// Draw runs as an SVG picture: over time, or one figure against another.
     Plot(commands::plot::Args),
     /// Many machines, step 1: make this machine's share of a network.
@@ -121,6 +123,7 @@ fn main() -> Result<ExitCode> {
         Command::Sim(args) => commands::sim::run(args, json),
         Command::Requests(args) => until_stopped(args.run()),
         Command::Floor(args) => until_stopped(commands::floor::run(args, json)),
+        Command::Steal(args) => commands::steal::run(&args),
         Command::Plot(args) => commands::plot::run(args),
         Command::Prepare(args) => prepare::run(*args, json),
         Command::Up(args) => until_stopped(up::run(args)),

@@ -19,7 +19,7 @@ mod process;
 mod relay;
 mod spec;
 
-pub use cores::Cores;
+pub use cores::{Cores, run_first};
 pub use emulated::{Emulated, Emulation};
 pub use files::Files;
 pub use host::Host;

@@ -255,6 +255,27 @@ fn sdk_wallets_and_their_merchants_are_timed_and_checked_beside_a_hung_gateway()
 }
 
 #[test]
+fn wallets_that_leave_a_hung_gateway_send_copies_and_are_not_refused() {
+    let _alone = alone();
+    let folder = tempdir().unwrap();
+    let line = format!("{SMALL} --rate 100 --seconds 2 --hang-gateway-at 1");
+    let result = succeed(folder.path(), &line);
+    assert!(result["copies"].as_u64() > Some(0), "{result}");
+    assert_eq!(result["refused"], 0);
+}
+
+#[test]
+fn a_run_whose_thief_gives_up_is_void() {
+    let _alone = alone();
+    let folder = tempdir().unwrap();
+    let line = format!("{SMALL} --rate 100 --seconds 4 --steal 91@0+4");
+    let output = lab(folder.path(), &line).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success());
+    assert!(said.contains("Steal of validator-3 failed"), "{said}");
+}
+
+#[test]
 fn the_emulator_delays_and_loses_packets_or_says_what_it_lacks() {
     let _alone = alone();
     let folder = tempdir().unwrap();

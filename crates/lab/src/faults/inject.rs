@@ -119,6 +119,7 @@ impl Injector<'_> {
             Fault::Upgrade => self.host.upgrade(node),
             Fault::Pause => self.host.pause(node, true),
             Fault::Starve => self.host.starve(node, episode.busy_loops),
+            Fault::Steal => self.host.rob(node, episode.amount.unwrap_or_default()),
             Fault::Backup => self.host.disks.begin_copy(node),
             Fault::Snapshot => self
                 .host
@@ -142,6 +143,7 @@ impl Injector<'_> {
         let undone = match fault {
             Fault::Pause | Fault::Snapshot => self.host.pause(node, false),
             Fault::Starve => self.host.feed(node),
+            Fault::Steal => self.host.stop_robbing(node),
             Fault::FullDisk => {
                 self.host.out_of_space.remove(&node);
                 self.host.revive(node)
@@ -176,8 +178,9 @@ impl Injector<'_> {
         let spec = &self.host.files.spec;
         let validators = self
             .down
-            .keys()
-            .filter(|node| matches!(node, Node::Validator(_)))
+            .iter()
+            // One that is robbed is only slow, and excuses no wait.
+            .filter(|&(node, &fault)| matches!(node, Node::Validator(_)) && fault != Fault::Steal)
             .count();
         spec.faulty() + validators > spec.faults()
             || spec

@@ -1,7 +1,7 @@
 //! The load's main loop: it sends each row when it is due, and takes in what the gateways say.
 
 use super::{
-    Run, cheats, probe, reads,
+    Run, Setback, cheats, probe, reads,
     retry::{Retry, Senders},
     stream::{self, News, OnStall},
 };
@@ -14,7 +14,7 @@ use anyhow::Result;
 use lantern_checker::Event;
 use lantern_client::Client;
 use lantern_protocol::{
-    MAX_BATCH, SignedTransfer, Transfer,
+    MAX_BATCH, SignedTransfer, Slot, Transfer,
     api::{Code, StreamRequest},
 };
 use lantern_wallet_rules::PULSE_INTERVAL;
@@ -270,21 +270,31 @@ impl Driver {
                 self.run.record.add(Event::Bundle(bundle));
                 self.confirm(gateway, &transfers, now);
             }
-            News::Released(slots, why) => {
-                for slot in slots {
-                    if let Some(transfer) = self.senders.release(gateway, slot, why, now)
-                        && matches!(why.code, Code::Conflict | Code::Invalid)
-                    {
-                        self.run.record.add(Event::Refused(transfer.to_bytes()));
-                    }
-                }
-            }
+            News::Released(slots, why) => self.release(gateway, slots, why, now),
             News::Forged(why) if self.violations.is_empty() => {
                 self.violations.push(format!(
                     "P1 Confirmed: honest gateway {gateway} sent a bad outcome: {why}"
                 ));
             }
             News::Forged(_) => {}
+        }
+    }
+
+    fn release(&mut self, gateway: usize, slots: Vec<Slot>, why: Setback, now: Micros) {
+        let mut released = 0;
+        for slot in slots {
+            if let Some(transfer) = self.senders.release(gateway, slot, why, now) {
+                released += 1;
+                if matches!(why.code, Code::Conflict | Code::Invalid) {
+                    self.run.record.add(Event::Refused(transfer.to_bytes()));
+                }
+            }
+        }
+
+        let mut timeline = lock(&self.run.timeline);
+        timeline.at(now).released += released;
+        if why.code == Code::Overloaded {
+            timeline.at(now).refused += released;
         }
     }
 

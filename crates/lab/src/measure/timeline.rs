@@ -33,6 +33,10 @@ pub struct Second {
     pub receipts: u64,
     /// How many transfers were sent again during this second.
     pub resent: u64,
+    /// How many a gateway let go without a receipt during this second.
+    pub released: u64,
+    /// How many of those it turned away as `overloaded`.
+    pub refused: u64,
 }
 
 /// Every second of a run.
@@ -117,5 +121,7 @@ impl Second {
         }
         self.receipts += other.receipts;
         self.resent += other.resent;
+        self.released += other.released;
+        self.refused += other.refused;
     }
 }

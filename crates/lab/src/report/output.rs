@@ -77,6 +77,7 @@ impl Report {
                 "offered": second.confirm.due,
                 "receipts": second.receipts,
                 "resent": second.resent,
+                "refused": second.refused,
                 "settled": settled[index].saturating_sub(index.checked_sub(1).map_or(0, |before| settled[before])),
                 "backlog": backlog[index],
                 "confirm_ms": second.confirm.spread(),
@@ -146,6 +147,11 @@ impl fmt::Display for Figures {
         writeln!(
             f,
             "drained    at {drained} a second; {batched} batched for each confirmed"
+        )?;
+        writeln!(
+            f,
+            "retried    {} refusals, {} copies",
+            self.refused, self.copies
         )?;
         let bytes = show(self.link_bytes_per_transfer);
         writeln!(f, "link       {bytes} bytes a transfer")?;

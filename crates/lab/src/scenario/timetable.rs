@@ -27,7 +27,7 @@ pub struct Entry {
     gateways: Vec<u16>,
     /// For `starve`.
     busy_loops: Option<u8>,
-    /// For `slow_disk`, `skew` and `lossy`.
+    /// For `steal`, `slow_disk`, `skew` and `lossy`.
     amount: Option<i32>,
 }
 
@@ -46,7 +46,7 @@ impl Entry {
         ensure!(from <= until, "it ends before it begins");
         ensure!(
             self.amount.is_some() == self.fault.has_amount(),
-            "slow_disk, skew and lossy need an amount, and no other fault has one"
+            "steal, slow_disk, skew and lossy need an amount, and no other fault has one"
         );
 
         let honest = spec.with(Conduct::Honest);

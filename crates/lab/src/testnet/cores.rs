@@ -1,13 +1,14 @@
 //! Shares out the cores that the lab may use: those in its affinity mask, which need not be the machine's first.
 //! A core here is what the kernel calls a CPU, which may be one of a physical core's two threads.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::{
     process::Pid,
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 use std::{
     fs,
+    process::Command,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -20,6 +21,21 @@ pub struct Cores(Vec<usize>);
 
 /// Threads that do nothing but use processor time, until this is dropped.
 pub struct BusyLoops(Arc<AtomicBool>);
+
+/// Gives this thread real-time priority, so that it goes before every ordinary one.
+pub fn run_first() -> Result<()> {
+    let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
+    let output = Command::new("chrt")
+        .args(["--rr", "--pid", "1", &thread])
+        .output()
+        .context("running chrt")?;
+    ensure!(
+        output.status.success(),
+        "real-time priority was refused: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(())
+}
 
 impl Cores {
     /// Those that this thread may use.

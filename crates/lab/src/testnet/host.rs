@@ -16,6 +16,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+const THIEF_LOG: &str = "steal.log";
+
 /// A machine's running nodes.
 pub struct Host {
     /// Their files.
@@ -33,6 +35,7 @@ pub struct Host {
     /// The cores of the nodes that may not use all of the lab's.
     cores: BTreeMap<Node, Cores>,
     starving: BTreeMap<Node, BusyLoops>,
+    thieves: BTreeMap<Node, Process>,
     /// Where the nodes run, on the emulator.
     namespaces: BTreeMap<Node, Namespace>,
     logs: PathBuf,
@@ -62,6 +65,7 @@ impl Host {
             upgraded: BTreeMap::new(),
             cores: BTreeMap::new(),
             starving: BTreeMap::new(),
+            thieves: BTreeMap::new(),
             namespaces,
             logs: logs.to_owned(),
             processes: BTreeMap::new(),
@@ -171,6 +175,26 @@ impl Host {
     pub fn feed(&mut self, node: Node) -> Result<()> {
         self.starving.remove(&node);
         self.confine(node, self.cores.get(&node).unwrap_or(&Cores::allowed()?))
+    }
+
+    /// Starts to take `percent` of every core that `node` may use.
+    pub fn rob(&mut self, node: Node, percent: i32) -> Result<()> {
+        let lab = std::env::current_exe()?.into();
+        let command = [lab, "steal".into(), format!("--percent={percent}").into()];
+        let start = || Process::start(&command, &self.logs.join(THIEF_LOG));
+        let cores = self.cores.get(&node);
+        let thief = cores.map_or_else(start, |cores| cores.run(start))?;
+        self.thieves.insert(node, thief);
+        Ok(())
+    }
+
+    /// Ends that. It fails if the thief gave up, since the run was then easier than it says.
+    pub fn stop_robbing(&mut self, node: Node) -> Result<()> {
+        let ended = self.thieves.remove(&node).and_then(|mut it| it.ended());
+        if ended.is_some() {
+            bail!(fs::read_to_string(self.logs.join(THIEF_LOG))?);
+        }
+        Ok(())
     }
 
     fn confine(&self, node: Node, cores: &Cores) -> Result<()> {

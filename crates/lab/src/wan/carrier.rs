@@ -18,7 +18,6 @@ use std::{
     mem::take,
     net::Ipv4Addr,
     os::fd::AsFd,
-    process::Command,
     sync::{
         Arc, RwLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -154,10 +153,7 @@ impl Fabric {
         let fabric = self.clone();
         thread::Builder::new().name(name.into()).spawn(move || {
             // A late emulator looks like a slow network, so it goes before what it serves, if it may.
-            let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
-            _ = Command::new("chrt")
-                .args(["--rr", "--pid", "1", &thread])
-                .output();
+            _ = crate::testnet::run_first();
             work(&fabric);
         })?;
         Ok(())
