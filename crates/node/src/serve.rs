@@ -4,6 +4,7 @@
 //! much, or leaves its answers unread, fills its own TCP window and nothing of ours.
 
 use crate::{
+    barred::READ_EVERY,
     budgets::Payer,
     callers::Connected,
     fair::{Class, Lane},
@@ -11,6 +12,7 @@ use crate::{
     inbound::{Inbound, Origin, PATIENCE},
     jobs::start_lookups,
 };
+use futures_util::future::poll_immediate;
 use lantern_net::{
     Connection, Dialer, Error, Grant, Identity, Link, LinkEvent, LinkLimits, Place, Reader,
     Received, Writer,
@@ -84,7 +86,17 @@ async fn receive(
     } = &connected.payer;
     let mut in_turn = 0;
     loop {
-        let length = reader.length().await?;
+        let length = {
+            let mut length = pin!(reader.length());
+            match poll_immediate(&mut length).await {
+                Some(length) => length?,
+                None if hub.barred.has(connected.lane) => {
+                    sleep(READ_EVERY).await;
+                    length.await?
+                }
+                None => length.await?,
+            }
+        };
         let penalty = inbound.take_penalty();
         if !penalty.is_zero() {
             sleep(penalty).await;

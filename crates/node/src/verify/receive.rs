@@ -15,7 +15,7 @@ use lantern_compact::Arrived;
 use lantern_net::Grant;
 use lantern_protocol::{
     ValidatorId, decode,
-    wire::{Request, RequestFrame},
+    wire::{Request, RequestError, RequestFrame},
 };
 use std::{
     ops::Bound::{Excluded, Unbounded},
@@ -26,6 +26,10 @@ use std::{
 /// What a message and its reply cost in the kernel and on the threads that read sockets, where no stopwatch runs.
 const RECEIVING: Duration = Duration::from_micros(15);
 const RECEIVING_PER_BYTE: Duration = Duration::from_nanos(5);
+
+fn receiving(bytes: usize) -> Duration {
+    RECEIVING + RECEIVING_PER_BYTE * bytes as u32
+}
 
 impl Inbound {
     pub fn receive(self: &Arc<Self>, hub: &Hub, bytes: Vec<u8>, mut grant: Grant) {
@@ -38,6 +42,10 @@ impl Inbound {
                 *self.penalty.lock() += LEAST_PENALTY;
             }
             return;
+        }
+        if matches!(peek(&bytes), Some((_, BATCH))) && hub.barred.has(self.lane) {
+            *self.penalty.lock() += hub.barred.charge(Instant::now(), receiving(bytes.len()));
+            return self.reject(hub, &bytes, RequestError::Busy);
         }
         let Some(bytes) = self.unpack(hub, bytes, &mut grant) else {
             return;
@@ -239,7 +247,7 @@ impl Inbound {
             grant,
             unread,
         };
-        let receiving = RECEIVING + RECEIVING_PER_BYTE * message.bytes.weight() as u32;
+        let receiving = receiving(message.bytes.weight());
         hub.unverified
             .push_with(urgency, lane, estimate(&message.bytes) + receiving, message);
     }

@@ -749,3 +749,24 @@ fn batches_that_are_put_off_leave_room_to_read_their_vouches() {
     let share = hub.budgets.gateway_traffic;
     assert!((share / 3..share * 2 / 3).contains(&held), "{held}");
 }
+
+/// Z5504.
+#[test]
+fn a_barred_strangers_batch_is_refused_before_it_is_queued() {
+    let hub = hub();
+    hub.barred.set(Arc::new([0].into()));
+    let is_queued = |source, bytes| {
+        send(&hub, &connect(&hub, source, 0), bytes);
+        matches!(hub.unverified.pop(Some(Instant::now())), Ok(Some(_)))
+    };
+    let batch = || forgery(&hub, 0, 0)[0].clone();
+    let request = Request::Status;
+
+    assert!(!is_queued(Source::Stranger(0), batch()));
+    assert!(is_queued(
+        Source::Stranger(0),
+        encode(&RequestFrame { id: 0, request })
+    ));
+    assert!(is_queued(Source::Stranger(1), batch()));
+    assert!(is_queued(Source::Gateway(0), batch()));
+}

@@ -325,3 +325,25 @@ fn a_flood_of_freezes_bars_its_own_address_for_ten_seconds_and_no_other() {
     assert!(cluster.now() > began + 8_000);
     assert!(cluster.run_until(2_000, |it| it.account(0, FROZEN + 1).next == 1));
 }
+
+/// Z5504. A driver refuses a barred address by itself, so the rules no longer hear it ask.
+#[test]
+fn a_bar_is_shown_to_the_driver_and_ends_unasked() {
+    let mut cluster = Cluster::new(Founding::new(4, &[100; 101], Parameters::default()));
+    let founding = cluster.founding.clone();
+    let pay = |senders: Range<usize>| {
+        Vec::from_iter(senders.map(|sender| founding.transfer(sender, 0, sender, 1)))
+    };
+    let barred = |cluster: &Cluster| cluster.validator(0).barred_strangers().len();
+    [2, 3].into_iter().for_each(|dark| cluster.crash(dark));
+    cluster.vote(0, &cluster.batch(&pay(0..100))).unwrap();
+    cluster.fall_behind(0, 5);
+    cluster.run(1_000);
+
+    assert!(cluster.vote(0, &cluster.batch(&pay(100..101))).is_err());
+    cluster.run(1_000);
+    assert_eq!(barred(&cluster), 1);
+    cluster.start(2);
+    assert!(cluster.run_until(20_000, |cluster| barred(cluster) == 0));
+    assert_eq!(cluster.validator(0).status().settled, 100);
+}

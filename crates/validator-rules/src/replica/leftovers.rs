@@ -12,13 +12,16 @@ use crate::{
     Source,
     tuning::{
         finish::{MIN_LOCK_TIMEOUT, TRIED_FOR},
-        leftovers::{BUSY_FOR, COUNT_FOR, MOST_IN_CALM, MOST_WHILE_BUSY},
+        leftovers::{BUSY_FOR, COUNT_FOR, LOOKS_PER_MILLI, MOST_IN_CALM, MOST_WHILE_BUSY},
     },
 };
 use lantern_core::{PASS_INTERVAL, SWEEP_INTERVAL};
 use lantern_protocol::{SignedBatch, Slot, wire::RequestError};
 use lantern_safety::{Accepted, Duration, Instant};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 /// The locks that one vote took on one run. They count until the last of them settles.
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +36,6 @@ struct Run {
 struct Left {
     /// Oldest first.
     runs: VecDeque<Run>,
-    has_too_many: bool,
     /// When to count them again.
     count_at: Instant,
 }
@@ -41,6 +43,10 @@ struct Left {
 #[derive(Debug, Default)]
 pub(super) struct Leftovers {
     by_address: BTreeMap<u64, Left>,
+    /// The addresses that get no vote. The driver shares it, and refuses their batches before they are checked.
+    barred: Arc<BTreeSet<u64>>,
+    /// When to judge those again, since we no longer hear them ask.
+    review_at: Instant,
     sweep_at: Instant,
     busy_until: Instant,
     /// How many addresses had an overdue lock at the last sweep.
@@ -53,24 +59,40 @@ impl Replica {
         let Source::Stranger(address) = from else {
             return Ok(());
         };
-        let Some(mut left) = self.leftovers.by_address.remove(&address) else {
-            return Ok(());
-        };
-        if self.now.steady >= left.count_at {
-            left.count_at = self.now.steady + PASS_INTERVAL;
-            left.has_too_many = self.has_too_many(&mut left.runs);
+        let is_due = |left: &Left| self.now.steady >= left.count_at;
+        if !self.leftovers.barred.contains(&address)
+            && self.leftovers.by_address.get(&address).is_some_and(is_due)
+        {
+            self.judge(address);
         }
-        let has_too_many = left.has_too_many;
-        self.leftovers.by_address.insert(address, left);
-        if has_too_many {
-            Err(RequestError::Busy)
-        } else {
-            Ok(())
+        match self.leftovers.barred.contains(&address) {
+            true => Err(RequestError::Busy),
+            false => Ok(()),
         }
     }
 
-    /// Goes over `runs` only as far as it must, and drops those on the way that no longer count.
-    fn has_too_many(&self, runs: &mut VecDeque<Run>) -> bool {
+    pub fn barred_strangers(&self) -> Arc<BTreeSet<u64>> {
+        self.leftovers.barred.clone()
+    }
+
+    /// Bars `address`, or frees it. Returns how many of its runs were looked at and still count.
+    fn judge(&mut self, address: u64) -> usize {
+        let mut left = (self.leftovers.by_address.remove(&address)).unwrap_or_default();
+        left.count_at = self.now.steady + PASS_INTERVAL;
+        let (has_too_many, looks) = self.has_too_many(&mut left.runs);
+        self.leftovers.by_address.insert(address, left);
+
+        let barred = &mut self.leftovers.barred;
+        match (has_too_many, barred.contains(&address)) {
+            (true, false) => _ = Arc::make_mut(barred).insert(address),
+            (false, true) => _ = Arc::make_mut(barred).remove(&address),
+            _ => {}
+        }
+        looks
+    }
+
+    /// Goes over `runs` only as far as it must, and drops those on the way that no longer count. Also returns how far that was.
+    fn has_too_many(&self, runs: &mut VecDeque<Run>) -> (bool, usize) {
         let now = self.now.steady;
         let most = if now < self.leftovers.busy_until {
             MOST_WHILE_BUSY
@@ -97,8 +119,8 @@ impl Replica {
                 locks += run.locks;
             }
         }
-        open.into_iter().rev().for_each(|run| runs.push_front(run));
-        locks.max(frozen.len()) > most
+        open.iter().rev().for_each(|run| runs.push_front(*run));
+        (locks.max(frozen.len()) > most, open.len())
     }
 
     fn is_left_over(&self, run: &Run) -> bool {
@@ -130,11 +152,17 @@ impl Replica {
         }
     }
 
-    /// Notes whether we are busy, and forgets the addresses that have left nothing.
+    /// Notes whether we are busy, frees the barred that have few enough open, and forgets the addresses that have left nothing.
     pub(super) fn sweep_leftovers(&mut self) {
         let now = self.now.steady;
         if self.queue_delay > Duration::ZERO {
             self.leftovers.busy_until = now + BUSY_FOR;
+        }
+        if now >= self.leftovers.review_at {
+            let barred = self.barred_strangers();
+            let looks: usize = barred.iter().map(|&address| self.judge(address)).sum();
+            let rest = Duration((looks / LOOKS_PER_MILLI) as u64);
+            self.leftovers.review_at = now + PASS_INTERVAL.max(rest);
         }
         if now < self.leftovers.sweep_at {
             return;
