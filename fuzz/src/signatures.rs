@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt as _};
 use commonware_cryptography_curve25519::signing as commonware;
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
-use lantern_ed25519::{Claim, Kernel};
+use lantern_ed25519::{Claim, Kernel, Tables};
 use rand::{SeedableRng as _, rngs::StdRng};
 use sha2::{Digest as _, Sha256, Sha512};
 use std::sync::LazyLock;
@@ -183,7 +183,7 @@ fn change(all: &mut [(Signed, bool)], at: usize) -> &mut Signed {
     &mut all[at].0
 }
 
-/// The kernel agrees on the whole batch, on its valid signatures together, and on each changed one alone and among those.
+/// The kernel agrees on the whole batch, on its valid signatures together, and on each changed one alone and among those. So do its tables.
 pub fn signatures(bytes: &[u8]) {
     let mut all = vec![(HONEST[0].clone(), true)];
     crate::script(bytes).for_each(|step| play(&mut all, step));
@@ -200,8 +200,20 @@ pub fn signatures(bytes: &[u8]) {
     let valid = Vec::from_iter(judged.iter().filter(|it| it.1).map(|it| it.0));
     assert_eq!(kernel.holds(&whole, random), valid.len() == whole.len());
     assert!(kernel.holds(&valid, random));
+    let tables = Tables::default();
+    let few = &valid[valid.len().saturating_sub(Tables::WORTH_IT_UP_TO + 1)..];
+    assert!(kernel.holds_by_tables(few, &tables));
     for (at, &(claim, is_valid)) in judged.iter().enumerate().filter(|(at, _)| !all[*at].1) {
         assert_eq!(kernel.holds(&[claim], random), is_valid, "{claim:?}");
+        let mut among = few.to_vec();
+        among.insert(at % (few.len() + 1), claim);
+        for claims in [&[claim], &among[..]] {
+            assert_eq!(
+                kernel.holds_by_tables(claims, &tables),
+                is_valid,
+                "{claim:?}"
+            );
+        }
         if !is_valid {
             let mut among = valid.clone();
             among.insert(at.min(valid.len()), claim);

@@ -1,8 +1,10 @@
 //! Times the kernel beside `ed25519-zebra`, in turns: `cargo run --release -p lantern-ed25519 --example speed`.
 
 use ed25519_zebra::{Signature, SigningKey, VerificationKeyBytes, batch};
-use lantern_ed25519::Claim;
+use lantern_ed25519::{Claim, Tables};
 use std::time::Instant;
+
+type Check<'a> = dyn Fn(&[Claim<'_>]) -> bool + 'a;
 
 fn library(claims: &[Claim<'_>]) -> bool {
     let (mut batch, mut signed) = (batch::Verifier::new(), Vec::new());
@@ -33,20 +35,25 @@ fn main() {
         signature,
     }));
 
+    let tables = Tables::default();
+    let by_tables =
+        |claims: &[Claim<'_>]| lantern_ed25519::verify_by_tables(claims, &tables) == Some(true);
+    let checks: [&Check<'_>; 3] = [&library, &kernel, &by_tables];
+
     println!("µs a signature, median and best");
-    for size in [1, 8, 30, 67, 150, 500, 2048] {
-        let mut times = [Vec::new(), Vec::new()];
+    for size in [1, 4, 8, 30, 67, 150, 300, 500, 2048] {
+        let mut times = checks.map(|_| Vec::new());
         for _ in 0..100 {
-            for (check, times) in [library, kernel].iter().zip(&mut times) {
+            for (check, times) in checks.iter().zip(&mut times) {
                 let started = Instant::now();
                 assert!(check(&claims[..size]));
                 times.push(started.elapsed().as_secs_f64() * 1e6 / size as f64);
             }
         }
-        let [library, kernel] = times.map(|mut times| {
+        let [library, kernel, tables] = times.map(|mut times| {
             times.sort_by(f64::total_cmp);
             format!("{:6.2} {:6.2}", times[times.len() / 2], times[0])
         });
-        println!("{size:5}: library {library}, kernel {kernel}");
+        println!("{size:5}: library {library}, kernel {kernel}, tables {tables}");
     }
 }

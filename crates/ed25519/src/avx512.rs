@@ -2,13 +2,14 @@
 //!
 //! Every block here is sound for two reasons.
 //! - The instructions exist. [`Zmm`] is private, and is used only by the methods of [`Ifma`]. Only [`Ifma::detect`] makes one.
-//! - Its two pointers come from references to whole vectors, and its one `transmute` is between plain integers of one size.
+//! - Its two pointers come from references to whole vectors, and each `transmute` is between plain integers of one size.
 #![expect(unsafe_code)]
 
 use crate::{
     Claim,
     batch::{self, Scratch},
     lanes::{LANES, Lanes, Mask, unrolled},
+    tables::{self, Tables},
     windows::Layout,
 };
 use rand::CryptoRng;
@@ -36,6 +37,10 @@ impl Ifma {
     ) -> bool {
         thread_local!(static SCRATCH: RefCell<Scratch<Zmm>> = RefCell::default());
         SCRATCH.with_borrow_mut(|scratch| batch::holds(scratch, claims, layout, random))
+    }
+
+    pub fn holds_by_tables(self, claims: &[Claim<'_>], tables: &Tables) -> bool {
+        tables::holds::<Zmm>(tables, claims)
     }
 }
 
@@ -72,6 +77,11 @@ impl Lanes for Zmm {
     #[inline(always)]
     fn from_words(words: [u64; LANES]) -> Self {
         Self(unsafe { transmute::<[u64; LANES], __m512i>(words) })
+    }
+
+    #[inline(always)]
+    fn to_words(self) -> [u64; LANES] {
+        unsafe { transmute::<__m512i, [u64; LANES]>(self.0) }
     }
 
     #[inline(always)]

@@ -19,7 +19,7 @@ use hashbrown::HashTable;
 use rand::{CryptoRng, RngExt as _};
 
 /// The encoding of -B.
-const MINUS_BASE: [u8; 32] = {
+pub const MINUS_BASE: [u8; 32] = {
     let mut bytes = [0x66; 32];
     (bytes[0], bytes[31]) = (0x58, 0xe6);
     bytes
@@ -99,7 +99,7 @@ fn equation_holds<L: Lanes>(
     }
     high.clear();
     for (multiplier, low) in terms.multipliers.iter().zip(low.iter_mut()) {
-        let halves = multiplier.halves_plus(bias);
+        let halves = multiplier.sum().halves_plus(bias);
         *low = halves[0];
         high.push(halves[1]);
     }
@@ -146,28 +146,37 @@ impl Terms {
         self.multipliers.clear();
         self.multipliers
             .resize(self.encodings.len(), Products::NONE);
-        let mut texts: [Vec<u8>; LANES] = std::array::from_fn(|_| Vec::with_capacity(256));
+        let mut texts = Default::default();
         let mut terms = weights.iter().zip(&self.signers);
         for claims in claims.chunks(LANES) {
-            for (text, claim) in texts.iter_mut().zip(claims) {
-                text.clear();
-                text.extend_from_slice(claim.r());
-                text.extend_from_slice(claim.key);
-                claim.write_signed(text);
-            }
-            let hashes = Sha512::hash_many(&texts[..claims.len()], &Sequential);
-            assert_eq!(hashes.len(), claims.len());
-
-            for (claim, hash) in claims.iter().zip(hashes) {
+            for (claim, h) in claims.iter().zip(challenges(claims, &mut texts)) {
                 let Some(s) = Scalar::canonical(claim.s()) else {
                     return false;
                 };
                 let (&bits, &signer) = terms.next().expect("each claim has one");
                 let z = Scalar::difference(bits, bias);
                 self.multipliers[0].add(z, s);
-                self.multipliers[signer].add(z, Scalar::reduced(&hash.0));
+                self.multipliers[signer].add(z, h);
             }
         }
         true
     }
+}
+
+/// The h of each of `claims`, which are no more than the `texts` that it writes over.
+pub fn challenges(
+    claims: &[Claim<'_>],
+    texts: &mut [Vec<u8>; LANES],
+) -> impl Iterator<Item = Scalar> + use<> {
+    let texts = &mut texts[..claims.len()];
+    for (text, claim) in texts.iter_mut().zip(claims) {
+        text.clear();
+        text.reserve(256);
+        text.extend_from_slice(claim.r());
+        text.extend_from_slice(claim.key);
+        claim.write_signed(text);
+    }
+    let hashes = Sha512::hash_many(texts, &Sequential);
+    assert_eq!(hashes.len(), claims.len());
+    hashes.into_iter().map(|hash| Scalar::reduced(&hash.0))
 }

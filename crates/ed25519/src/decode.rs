@@ -59,6 +59,11 @@ pub fn decode<L: Lanes>(
     )
 }
 
+/// `z^(p - 2)`, which is `1 / z`.
+pub fn inverses<L: Lanes>(z: &Chains<L>) -> Chains<L> {
+    step(&power(z), 3, &step(z, 1, z))
+}
+
 fn signs(encodings: &[[u8; 32]; LANES]) -> Mask {
     (0..LANES).fold(0, |signs, lane| signs | (encodings[lane][31] >> 7) << lane)
 }

@@ -3,7 +3,7 @@
 //! It must first pass [its self-test](crate::self_test). After that its word stands that signatures hold, but not that one fails, since
 //! someone is then blamed. It must point to a signature that `ed25519-zebra` refuses too. If it cannot, it is never used again.
 
-use crate::{Check, Claim, self_test};
+use crate::{Check, Claim, Tables, self_test};
 use rand::CryptoRng;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -41,12 +41,27 @@ impl<K: Check> Guard<K> {
             let first_holds = self.kernel.check(first, None, random);
             suspects = if first_holds { second } else { first };
         }
-        if !library_accepts(&suspects[0]) {
+        self.confirm_refusal(suspects)
+    }
+
+    pub fn verify_by_tables(&self, claims: &[Claim<'_>], tables: &Tables) -> Option<bool> {
+        if !self.is_trusted() {
+            return None;
+        }
+        if self.kernel.check_by_tables(claims, tables) {
+            return Some(true);
+        }
+        self.confirm_refusal(claims)
+    }
+
+    /// The kernel says that one of `suspects` fails.
+    fn confirm_refusal(&self, suspects: &[Claim<'_>]) -> Option<bool> {
+        if !suspects.iter().all(library_accepts) {
             return Some(false);
         }
         self.is_trusted.store(false, Relaxed);
         tracing::error!(
-            claim = ?suspects[0],
+            ?suspects,
             "the fast verifier refused a valid signature, so the slower one is now in use"
         );
         None

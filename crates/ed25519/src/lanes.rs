@@ -16,6 +16,7 @@ pub trait Lanes: Copy {
 
     fn splat(word: u64) -> Self;
     fn from_words(words: [u64; LANES]) -> Self;
+    fn to_words(self) -> [u64; LANES];
     /// Word `i` of vector `j` becomes word `j` of vector `i`.
     fn transpose(vectors: &[Self; LANES]) -> [Self; LANES];
     /// Lane `n` gets the word of lane `n ^ apart`.

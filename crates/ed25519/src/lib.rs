@@ -1,6 +1,6 @@
 //! Checks Ed25519 signatures in batches, under the rules of ZIP-215, with AVX-512 IFMA. It sees only public data.
 //!
-//! A fault here would be common to every validator, so nothing uses the [`Kernel`] but through [`verify`], which guards it.
+//! A fault here would be common to every validator, so nothing uses the [`Kernel`] but through the functions here, which guard it.
 //! `journal/decisions/own-verifier.md` has the measurements, and what else was tried.
 //!
 //! To review it, read downwards:
@@ -9,6 +9,7 @@
 //! |---|---|---|
 //! | `guard` | Tests the kernel at each start, and has a library confirm each refusal | Its tests, on faulty kernels |
 //! | `batch`, `scalar` | The equation. Its hashes and scalars are libraries' | The fuzz target `signatures`, against two libraries |
+//! | `tables` | A lone signature, by a key that signs often | The same |
 //! | `sum`, `plan`, `windows` | A sum of multiples of points | The same, and `tests` |
 //! | `decode`, `point` | The curve | The same |
 //! | `field` | Integers modulo 2^255 - 19 | Types and `tests::ranges` for its bounds, and a library for its values |
@@ -27,6 +28,7 @@ mod point;
 mod scalar;
 mod self_test;
 mod sum;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod windows;
@@ -34,6 +36,7 @@ mod windows;
 use guard::Guard;
 use rand::CryptoRng;
 use std::sync::LazyLock;
+pub use tables::Tables;
 use windows::Layout;
 
 /// The claim that `key` signed the length of `domain` as one byte, then `domain`, and then `message`.
@@ -75,6 +78,11 @@ pub fn verify(claims: &[Claim<'_>], random: &mut dyn CryptoRng) -> Option<bool> 
     GUARD.as_ref()?.verify(claims, random)
 }
 
+/// As [`verify`], for [a few](Tables::WORTH_IT_UP_TO) claims by keys that sign often. Each key joins the `tables`.
+pub fn verify_by_tables(claims: &[Claim<'_>], tables: &Tables) -> Option<bool> {
+    GUARD.as_ref()?.verify_by_tables(claims, tables)
+}
+
 /// Whether this processor can run the kernel, it has passed its self-test, and no library has contradicted it since.
 pub fn is_in_use() -> bool {
     GUARD.as_ref().is_some_and(Guard::is_trusted)
@@ -103,6 +111,11 @@ impl Kernel {
     pub fn holds(&self, claims: &[Claim<'_>], random: &mut dyn CryptoRng) -> bool {
         self.check(claims, None, random)
     }
+
+    /// The same, by `tables`.
+    pub fn holds_by_tables(&self, claims: &[Claim<'_>], tables: &Tables) -> bool {
+        self.check_by_tables(claims, tables)
+    }
 }
 
 /// What the guard needs of a kernel.
@@ -114,6 +127,8 @@ trait Check {
         layout: Option<Layout>,
         random: &mut dyn CryptoRng,
     ) -> bool;
+
+    fn check_by_tables(&self, claims: &[Claim<'_>], tables: &Tables) -> bool;
 }
 
 #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
@@ -126,6 +141,13 @@ impl Check for Kernel {
     ) -> bool {
         #[cfg(target_arch = "x86_64")]
         return self.0.holds(claims, layout, random);
+        #[cfg(not(target_arch = "x86_64"))]
+        match self.0 {}
+    }
+
+    fn check_by_tables(&self, claims: &[Claim<'_>], tables: &Tables) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        return self.0.holds_by_tables(claims, tables);
         #[cfg(not(target_arch = "x86_64"))]
         match self.0 {}
     }

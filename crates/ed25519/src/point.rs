@@ -34,7 +34,26 @@ pub struct Point<L> {
 #[derive(Clone, Copy)]
 pub struct Affine<L>([L; 2]);
 
+/// An [`Affine`], whatever kind of lanes made it.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub struct Stored([[u64; LANES]; 2]);
+
+impl Stored {
+    pub const BLANK: Self = Self([[0; LANES]; 2]);
+}
+
 impl<L: Lanes> Affine<L> {
+    #[inline(always)]
+    pub fn store(self) -> Stored {
+        Stored(unrolled!(n in 0 1 => self.0[n].to_words()))
+    }
+
+    #[inline(always)]
+    pub fn load(stored: &Stored) -> Self {
+        Self(unrolled!(n in 0 1 => L::from_words(stored.0[n])))
+    }
+
     /// The point in each lane.
     #[inline(always)]
     pub fn of_lanes(x: Tight<L>, y: Tight<L>) -> [Self; LANES] {
@@ -76,6 +95,18 @@ impl<L: Lanes> Point<L> {
             z: Element::one(),
             t: Element::zero(),
         }
+    }
+
+    #[inline(always)]
+    pub fn z(self) -> Tight<L> {
+        self.z.carried()
+    }
+
+    /// The point in each lane, given 1 / Z.
+    #[inline(always)]
+    pub fn to_affine(self, over_z: Tight<L>) -> [Affine<L>; LANES] {
+        let (x, y) = (self.x.carried(), self.y.carried());
+        Affine::of_lanes(x.times(over_z).carried(), y.times(over_z).carried())
     }
 
     /// Lane `n` gets the point of lane `n ^ apart`.

@@ -47,6 +47,14 @@ impl Scalar {
         let high = Residue::new(&U256::from_le_slice(&bytes[32..]));
         Self(Residue::from_montgomery(low) + top + high)
     }
+
+    /// The low and high halves of it plus `bias`. That is below 2^253 + 2^256 * 2/3, so it fits.
+    pub fn halves_plus(self, bias: [u128; 2]) -> [u128; 2] {
+        let bytes: [u8; 32] = self.0.to_montgomery().to_le_bytes().into();
+        let [low, high] = [0, 1].map(|half| u128::from_le_bytes(bytes.as_chunks().0[half]));
+        let (low, carry) = low.overflowing_add(bias[0]);
+        [low, high + bias[1] + u128::from(carry)]
+    }
 }
 
 impl Products {
@@ -56,12 +64,7 @@ impl Products {
         self.0 += a.0 * b.0;
     }
 
-    /// The low and high halves of the sum plus `bias`. That is below 2^253 + 2^256 * 2/3, so it fits.
-    pub fn halves_plus(self, bias: [u128; 2]) -> [u128; 2] {
-        let sum = Residue::new(self.0.as_montgomery()).to_montgomery();
-        let bytes: [u8; 32] = sum.to_le_bytes().into();
-        let [low, high] = [0, 1].map(|half| u128::from_le_bytes(bytes.as_chunks().0[half]));
-        let (low, carry) = low.overflowing_add(bias[0]);
-        [low, high + bias[1] + u128::from(carry)]
+    pub fn sum(self) -> Scalar {
+        Scalar(Residue::new(self.0.as_montgomery()))
     }
 }

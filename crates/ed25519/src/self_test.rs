@@ -1,6 +1,6 @@
 //! Known answers, which catch a faulty compiler, processor or hypervisor at each start.
 
-use crate::{Check, Claim, windows::Layout};
+use crate::{Check, Claim, Tables, windows::Layout};
 use rand::{SeedableRng as _, rngs::StdRng};
 
 /// A claim that owns its bytes.
@@ -69,14 +69,16 @@ pub const FORGERIES: [fn(&mut [Sample]); 5] = [
     },
 ];
 
-/// Whether `kernel` accepts the valid signatures and refuses each forgery, in every layout.
+/// Whether `kernel` accepts the valid signatures and refuses each forgery, in every layout and by tables.
 pub fn passes(kernel: &impl Check) -> bool {
     // These signatures were not made to suit any weights, so the weights need not be secret.
     let mut random = StdRng::seed_from_u64(0);
+    let tables = Tables::default();
     let mut gives = |verdict, samples: &[Sample]| {
         let claims: Vec<_> = samples.iter().map(Sample::claim).collect();
         let mut layouts = Layout::ALL.into_iter();
         layouts.all(|layout| kernel.check(&claims, Some(layout), &mut random) == verdict)
+            && kernel.check_by_tables(&claims, &tables) == verdict
     };
 
     let valid = valid();

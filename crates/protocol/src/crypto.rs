@@ -8,7 +8,7 @@
 //! signatures.
 
 #[cfg(feature = "fast")]
-mod fast;
+pub(crate) mod fast;
 #[cfg(feature = "public-seeds")]
 mod public_seed;
 

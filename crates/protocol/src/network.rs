@@ -6,6 +6,8 @@
 
 mod known;
 
+#[cfg(feature = "fast")]
+use crate::crypto::fast;
 use crate::{
     Address, Backend, Claim, Committee, Digest, Generation, Genesis, Invalid, Millis, Parameters,
     Protocol, Rosters, ValidatorId, crypto::tag, encode, genesis::MAX_ASSET, invalid::require,
@@ -25,6 +27,8 @@ pub struct Network {
     known: Arc<Known>,
     backend: Backend,
     signature_cache: Option<Arc<SignatureCache>>,
+    #[cfg(feature = "fast")]
+    tables: Arc<fast::Tables>,
     /// The newest version of the rules that is known to be open.
     known_protocol: Arc<AtomicU32>,
 }
@@ -72,6 +76,8 @@ impl Network {
             known: Known::new(rosters).into(),
             backend: Backend::default(),
             signature_cache: None,
+            #[cfg(feature = "fast")]
+            tables: Arc::default(),
         })
     }
 
@@ -91,9 +97,22 @@ impl Network {
     /// Whether every one of `claims` holds, each under its own domain.
     pub(crate) fn holds(&self, claims: &[(&str, Claim<'_>)]) -> bool {
         match &self.signature_cache {
-            Some(signature_cache) => signature_cache.verify(self.backend, claims),
-            None => self.backend.verify_mixed(claims),
+            Some(signature_cache) => signature_cache.verify(claims, |new| self.check(new)),
+            None => self.check(claims),
         }
+    }
+
+    /// Votes and the answers to reads come one at a time, and none may wait for another. So validators' keys have tables.
+    fn check(&self, claims: &[(&str, Claim<'_>)]) -> bool {
+        #[cfg(feature = "fast")]
+        if self.backend == Backend::Fast
+            && (1..=fast::Tables::WORTH_IT_UP_TO).contains(&claims.len())
+            && (claims.iter()).all(|(_, claim)| self.committee().validator(claim.signer).is_some())
+            && let Some(verdict) = fast::verify_by_tables(claims, &self.tables)
+        {
+            return verdict;
+        }
+        self.backend.verify_mixed(claims)
     }
 
     /// The hash of the genesis. Every signature covers it.

@@ -7,7 +7,7 @@
 //! A fingerprint covers the domain, the signer, the message and the signature, and is keyed with a secret.
 //! So a forger can only guess at one, and is right once in 2^64 requests.
 
-use crate::{Backend, Claim};
+use crate::Claim;
 use prefetch_index::prefetch_index;
 use siphasher::sip128::{Hasher128 as _, SipHasher13};
 use std::{
@@ -30,8 +30,12 @@ impl SignatureCache {
         }
     }
 
-    /// Gives the same verdict as `backend` does.
-    pub fn verify(&self, backend: Backend, claims: &[(&str, Claim<'_>)]) -> bool {
+    /// Gives the same verdict as `check`, which gets only the claims that are new.
+    pub fn verify(
+        &self,
+        claims: &[(&str, Claim<'_>)],
+        check: impl FnOnce(&[(&str, Claim<'_>)]) -> bool,
+    ) -> bool {
         let fingerprints: Vec<_> = claims
             .iter()
             .map(|(domain, claim)| self.fingerprint(domain, claim))
@@ -43,7 +47,7 @@ impl SignatureCache {
             }
         }
 
-        let holds = backend.verify_mixed(&new);
+        let holds = check(&new);
         if holds {
             for (cell, fingerprint) in fingerprints {
                 cell.store(fingerprint, Relaxed);

@@ -4,7 +4,7 @@ pub mod field;
 mod ranges;
 
 use crate::{
-    Check, Claim, Kernel,
+    Check, Claim, Kernel, Tables,
     batch::{self, Scratch},
     decode::{CHAINS, decode},
     field::{Element, Loose},
@@ -59,6 +59,10 @@ impl Check for OnRanges {
         random: &mut dyn CryptoRng,
     ) -> bool {
         batch::holds(&mut Scratch::<Ranged>::default(), claims, layout, random)
+    }
+
+    fn check_by_tables(&self, claims: &[Claim<'_>], tables: &Tables) -> bool {
+        crate::tables::holds::<Ranged>(tables, claims)
     }
 }
 
@@ -198,6 +202,10 @@ impl Check for Judging {
     fn check(&self, claims: &[Claim<'_>], _: Option<Layout>, _: &mut dyn CryptoRng) -> bool {
         claims.iter().all(self.0)
     }
+
+    fn check_by_tables(&self, claims: &[Claim<'_>], _: &Tables) -> bool {
+        claims.iter().all(self.0)
+    }
 }
 
 #[test]
@@ -218,14 +226,17 @@ fn a_kernel_that_fails_its_self_test_gives_no_verdict() {
 fn a_refusal_stands_only_if_a_library_confirms_it() {
     let valid = self_test::valid();
     let unlucky = Sample::signed(1, b"unlucky".into());
-    for at in 0..valid.len() {
+    for (at, by_tables) in (0..valid.len()).flat_map(|at| [(at, false), (at, true)]) {
         let guard = Guard::new(Judging(|it| {
             it.message != b"unlucky" && library_accepts(it)
         }));
         let verify = |claim| {
             let mut claims = claims(&valid);
             claims[at] = claim;
-            guard.verify(&claims, &mut rand::rng())
+            match by_tables {
+                true => guard.verify_by_tables(&claims, &Tables::default()),
+                false => guard.verify(&claims, &mut rand::rng()),
+            }
         };
         let forged = Claim {
             message: b"forged",

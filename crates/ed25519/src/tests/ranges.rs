@@ -68,6 +68,10 @@ impl Lanes for Ranged {
         })
     }
 
+    fn to_words(self) -> [u64; LANES] {
+        self.words
+    }
+
     #[inline(never)]
     fn transpose(vectors: &[Self; LANES]) -> [Self; LANES] {
         from_fn(|i| Self::among(vectors, |j| vectors[j].words[i]))

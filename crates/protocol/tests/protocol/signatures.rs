@@ -5,7 +5,7 @@ use crate::fixture::*;
 use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
 };
-use lantern_protocol::{Address, Backend, Claim, Signature};
+use lantern_protocol::{Address, Backend, Claim, Signature, Verify as _, Vote};
 use sha2::{Digest as _, Sha512};
 use std::collections::BTreeSet;
 
@@ -217,6 +217,42 @@ fn each_case_alone_gets_its_verdict() {
             );
         }
     }
+}
+
+#[test]
+fn tables_give_each_case_its_verdict() {
+    let Some(kernel) = lantern_ed25519::Kernel::detect() else {
+        return;
+    };
+    let tables = Default::default();
+    for case in cases() {
+        let claim = lantern_ed25519::Claim {
+            key: &case.key.0,
+            domain: DOMAIN.as_bytes(),
+            message: MESSAGE,
+            signature: &case.signature.0,
+        };
+        let verdict = kernel.holds_by_tables(&[claim], &tables);
+        assert_eq!(verdict, case.valid, "{}", case.name);
+    }
+}
+
+/// Bug Z7380. A sender's key must get none, or strangers could fill the memory.
+#[test]
+fn a_lone_vote_is_checked_by_a_table_and_a_lone_transfer_is_not() {
+    let network = network();
+    let has_tables = |keys| format!("{network:?}").contains(&format!("Tables {{ keys: {keys} }}"));
+    let signed = batch();
+    signed.get(0).verify(&network).unwrap();
+    assert!(has_tables(0));
+
+    let header = signed.batch.header();
+    for voter in [0, 1, 0] {
+        let vote = vote(&network, voter, &header, &[]);
+        Vote::verify_all(&network, &header, &[vote]).unwrap();
+    }
+    // One is the base point's.
+    assert!(has_tables(3 * usize::from(lantern_ed25519::is_in_use())));
 }
 
 #[test]
