@@ -319,6 +319,15 @@ impl Peers {
         })
     }
 
+    /// Those of [them](Self::rejoining) that are sent no batches, since a quorum of the others say that they vote. In rising order.
+    pub fn sitting_out(&self, now: Instant) -> Vec<ValidatorId> {
+        let voters = self.peers.iter().filter(|peer| self.can_vote(peer, now));
+        match voters.count() >= self.quorum {
+            true => self.rejoining(now).collect(),
+            false => Vec::new(),
+        }
+    }
+
     /// Whether each of a quorum has had no lock, at some moment since `time`.
     pub fn had_no_locks_since(&self, time: Instant) -> bool {
         let unlocked = self.peers.iter().filter(|peer| peer.unlocked >= Some(time));

@@ -2,7 +2,8 @@
 //!
 //! A batch that is only slow is waited for. Links keep their order, so a new batch would queue behind this
 //! one, and cost every validator the work again. A validator that lost the batch, or could not take it yet,
-//! gets the same batch again, and nobody else does.
+//! gets the same batch again, and nobody else does. One that says that it is still catching up is *left out*, as a dark
+//! one is. It could only turn the batch down, and runs would wait for its vote.
 //!
 //! Once a quorum has replied, each run that is not covered either *cannot* be, and goes back to the pool, or is
 //! a *straggler*: some validator refused it, and only a silent one could make up for that. Either the refuser
@@ -63,6 +64,8 @@ struct Awaited {
     sent: Instant,
     /// Whether it has turned the batch down since that was last sent.
     has_declined: bool,
+    /// Whether it has been sent no copy, since it [sat out](super::peers::Peers::sitting_out).
+    is_left_out: bool,
 }
 
 pub struct Round {
@@ -103,7 +106,7 @@ pub struct Round {
 }
 
 impl Round {
-    /// Sends `batch` to every validator whose link is up.
+    /// Sends `batch` to every validator whose link is up, unless it sits out.
     pub fn start(
         context: &mut Context,
         id: RequestId,
@@ -111,11 +114,10 @@ impl Round {
         interval: Duration,
     ) -> Self {
         let vouching = Vouching::plan(context, id, batch.signatures.len());
-        context.ask_again(
-            id,
-            context.peers.up().collect(),
-            Request::Vote(batch.clone()),
-        );
+        let sitting_out = context.peers.sitting_out(context.now);
+        let sits_out = |validator: &ValidatorId| sitting_out.binary_search(validator).is_ok();
+        let to = context.peers.up().filter(|it| !sits_out(it)).collect();
+        context.ask_again(id, to, Request::Vote(batch.clone()));
         context.peers.sent_batch(context.now, id);
         context.meter.batches += 1;
         context.meter.batched += batch.signatures.len() as u64;
@@ -131,6 +133,7 @@ impl Round {
             validator,
             sent: now,
             has_declined: false,
+            is_left_out: sits_out(&validator),
         };
         Self {
             id,
@@ -207,10 +210,7 @@ impl Round {
             let not_yet = self.tally.add(vote, refusals);
             self.find_early(context, &not_yet);
             if self.vouching.vouchers.is_empty() {
-                let awaited = self.awaited.iter().map(|awaited| awaited.validator);
-                let reachable = awaited
-                    .filter(|validator| context.peers.is_up(*validator))
-                    .collect();
+                let reachable = self.asked().filter(|&it| context.peers.is_up(it)).collect();
                 self.vouching.vouch(context, &self.tally, reachable);
             } else if self.vouching.is_spared(from) {
                 let times = self.vouching.vouchers.iter().map(|it| self.vote_times[it]);
@@ -369,7 +369,7 @@ impl Round {
     fn may_be_explained(&self, context: &Context, run: &OpenRun) -> bool {
         let (leaf, network) = (run.uncovered.start, &context.network);
         self.quorum_at.is_some_and(|at| context.now < at + PROMPT)
-            && (self.awaited.iter()).any(|it| context.peers.is_up(it.validator))
+            && self.asked().any(|it| context.peers.is_up(it))
             && ((network.faults() + 1..network.quorum()).contains(&self.tally.refused(leaf))
                 || self.tally.unfunded(leaf).count() == self.tally.votes())
     }
@@ -422,16 +422,15 @@ impl Round {
             .certificate(self.tally.runs().iter().filter_map(last_covered));
         context.meter.certificates += 1;
 
-        if self.is_decided(context) {
-            // Under the batch's id, it tells whoever has not begun on the batch that no vote is wanted.
-            context.ask_again(
-                self.id,
-                context.peers.up().collect(),
-                Request::Certify(certificate.clone()),
-            );
-        } else {
-            context.ask_all(Request::Certify(certificate.clone()));
-        }
+        // Under the batch's id, it tells whoever has not begun on the batch that no vote is wanted.
+        let id = match self.is_decided(context) {
+            true => self.id,
+            false => context.next_id(),
+        };
+        let left_out = self.awaited.iter().filter(|it| it.is_left_out);
+        let left_out = Vec::from_iter(left_out.map(|it| it.validator));
+        let to = (context.peers.up()).filter(|it| left_out.binary_search(it).is_err());
+        context.ask_again(id, to.collect(), Request::Certify(certificate.clone()));
         certificate
     }
 
@@ -453,13 +452,18 @@ impl Round {
         }
 
         let is_late = now >= self.issued + (round_trip * 2).min(LONGEST_SPAN);
+        let sitting_out = context.peers.sitting_out(now);
         let mut lacking = Vec::new();
         for Awaited {
             validator,
             sent,
             has_declined,
+            is_left_out,
         } in &mut self.awaited
         {
+            if sitting_out.binary_search(validator).is_ok() {
+                continue;
+            }
             // One that is back from an outage may need a round trip to be ready, and the whole window waits for it. So the
             // backoff begins afresh.
             let back = context.peers.connected(*validator);
@@ -470,11 +474,12 @@ impl Round {
                 ((*sent - self.issued) / 2).clamp(FIRST_RETRY, ROUND_LIFETIME)
             };
             let is_due = now >= *sent + backoff;
-            let lacks_it = *has_declined || context.peers.has_lost(*validator, *sent);
+            let lacks_it =
+                *has_declined || *is_left_out || context.peers.has_lost(*validator, *sent);
             let is_believed = is_late || back > *sent;
             if is_due && lacks_it && is_believed && context.peers.is_up(*validator) {
                 *sent = now;
-                *has_declined = false;
+                (*has_declined, *is_left_out) = (false, false);
                 lacking.push(*validator);
                 context
                     .peers
@@ -537,7 +542,13 @@ impl Round {
 
     /// The votes that it has, and those that may yet come.
     fn possible_votes(&self, context: &Context) -> usize {
-        let may_vote = |awaited: &&Awaited| !context.peers.is_gone(awaited.validator, context.now);
-        self.tally.votes() + self.awaited.iter().filter(may_vote).count()
+        let may_vote = |&validator: &ValidatorId| !context.peers.is_gone(validator, context.now);
+        self.tally.votes() + self.asked().filter(may_vote).count()
+    }
+
+    /// Those that are awaited, and were not left out.
+    fn asked(&self) -> impl Iterator<Item = ValidatorId> {
+        let asked = self.awaited.iter().filter(|it| !it.is_left_out);
+        asked.map(|it| it.validator)
     }
 }

@@ -2,11 +2,11 @@
 
 use crate::{
     feed::{assert_none_missed, cursor, subscribe, trade},
-    scripted::{Role, validator_key},
-    world::World,
+    scripted::{OPENING_BALANCE, Role, validator_key},
+    world::{World, wallet},
 };
 use lantern_gateway_rules::Input;
-use lantern_protocol::*;
+use lantern_protocol::{wire::Request, *};
 
 fn replace_key(world: &mut World, seat: ValidatorId, role: Role) {
     let (network, before) = (world.network.clone(), world.network.rosters());
@@ -93,4 +93,64 @@ fn a_place_in_a_retired_keys_feed_skips_nothing_in_its_successors() {
     subscribe(&mut world, 0, 2, Some(&left));
     world.run(60_000);
     assert_none_missed(&world, &[2]);
+}
+
+/// Validator 0 has a new key, and says that it is catching up.
+fn beside_a_newcomer() -> World {
+    let mut world = World::new(4, 100);
+    replace_key(&mut world, 0, Role::Joining);
+    world.validators[0].phase = wire::Phase::Recovering;
+    world.run(2_000);
+    world
+}
+
+/// Bug KN10.
+#[test]
+fn a_newcomer_gets_no_batch_or_certificate_until_it_votes() {
+    let mut world = beside_a_newcomer();
+    let sent_after_paying = |world: &mut World, sequence| {
+        world.effects.clear();
+        world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.run(3_000);
+        let requests = world.requests().filter(|(to, _)| to.contains(&0));
+        let is_of_a_round = |it: &_| matches!(it, Request::Vote(_) | Request::Certify(_));
+        requests.filter(|(_, it)| is_of_a_round(it)).count()
+    };
+    world.stall(1, 2_000);
+    assert_eq!(sent_after_paying(&mut world, 0), 0);
+
+    world.validators[0].role = Role::Honest;
+    world.validators[0].phase = wire::Phase::Voting;
+    world.run(1_200);
+    assert_eq!(sent_after_paying(&mut world, 1), 2);
+    assert_eq!(world.confirmed.len(), 2);
+}
+
+/// Bug KN10. A quorum needs validator 1, which hears a moment late of the money of a quarter of the senders.
+#[test]
+fn refused_runs_do_not_wait_for_a_newcomers_vote() {
+    let mut world = beside_a_newcomer();
+    let believe = |world: &mut World, balance| {
+        (0..10).for_each(|it| world.validators[1].account(wallet(it).address()).balance = balance)
+    };
+    believe(&mut world, 0);
+    let transfers = (0..40).map(|from| world.transfer(from, 0, 9_999, 1));
+    world.submit(0, 1, transfers.collect());
+    world.run(100);
+    believe(&mut world, OPENING_BALANCE);
+    world.run(6_000);
+    assert_eq!(world.confirmed.len(), 40);
+    assert!(world.slowest() < 500, "{}", world.slowest());
+}
+
+#[test]
+fn a_newcomer_that_begins_to_vote_gets_the_batches_that_wait_for_it() {
+    let mut world = beside_a_newcomer();
+    world.cast(1..2, Role::Dark);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1)]);
+    world.run(100);
+    world.validators[0].role = Role::Honest;
+    world.validators[0].phase = wire::Phase::Voting;
+    world.run(2_000);
+    assert_eq!(world.confirmed.len(), 1);
 }
