@@ -12,13 +12,11 @@ Of seven validators with no anchors, two are down. Two others get SIGSTOP for 12
 
 A paused process may be a snapshot, so it vouches for nothing. `has_denials` needs `2f` peers that do, or else all. With `p` paused and `d ≥ 1` silent, that fails once `p + d ≥ f + 2`. So among 100, two pauses beside 33 silent are enough. Four documents had said "over `f` paused".
 
-A load of the store that takes over 8 s counts as a pause too. So two validators that install a large checkpoint together should do the same. That was read, and not run.
+A load of the store, or any other work that took over 8 s, used to count as a pause too: [Z7400](Z7400-own-work-counts-as-a-pause.md).
 
 ## Why it is open
 
 To all in reach, the two look like the snapshots of Z7000, whose only witness is among the silent. Undoing that fix would bring back a second receipt, which is worse. Anchors avoid both.
-
-We considered leaving out a load's own time. But a snapshot can be taken during a load, and the gap across that load is then the only sign of it. To tell the two apart, something would have to watch the clocks throughout the load. That was not tried.
 
 The documents are corrected, and `/ready` now says what it waits for, and names `lantern trust`. Neither is a fix.
 

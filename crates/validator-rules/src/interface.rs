@@ -13,6 +13,7 @@ use super::{
     jobs::{Done, Job},
     replica::{Defences, Located},
 };
+use lantern_core::Time;
 use lantern_protocol::{
     Generation, Millis, Roster, ValidatorId, Verified,
     wire::{ReplyFrame, RequestFrame},
@@ -63,6 +64,9 @@ pub enum Input {
     Approved(Option<Verified<Roster>>),
     /// The operator's settings have changed. A new validator has the defaults.
     Defences(Defences),
+    /// What the clocks said at some moments, oldest first, to a thread of this process that does nothing else.
+    /// So a long load, or a long wait for a core, is not taken for a pause. It must be the first input after that.
+    Awake(Vec<Time>),
     /// A job ended.
     Done(Done),
     /// Time passed.

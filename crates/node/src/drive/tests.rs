@@ -7,7 +7,7 @@ use crate::{
 use lantern_net::{Dialer, LinkLimits};
 use lantern_protocol::{Digest, SignedBatch, Transfer, Verify, wire::RequestFrame};
 use lantern_store::{Setup, Store};
-use lantern_validator_rules::{Caller, Identity, Restore, Source, Testimony};
+use lantern_validator_rules::{Caller, Identity, Restore, Source, Testimony, Time, Validator};
 
 fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -> Driver<'a> {
     let store = Store::create(Setup {
@@ -47,6 +47,7 @@ fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -
         covered: 0,
         next_tick: Instant::now(),
         next_locator: Instant::now(),
+        next_readings: 0,
         answers_room: None,
         approved: hub.approved.subscribe(),
         live: hub.live.subscribe(),
@@ -133,6 +134,51 @@ async fn long_hand_overs_do_not_wait_for_a_link_that_is_down() {
         links[&1].outbox().queued() > 0
     });
     assert_eq!(is_queued, [false, true]);
+
+    driver.writer.finish();
+    driver.jobs.finish();
+    driver.pruner.finish();
+}
+
+/// Tells how many readings of the clocks each input holds.
+struct Listening(Box<dyn Machine>, Sender<usize>);
+
+impl Machine for Listening {
+    fn handle(&mut self, now: Time, input: Input) {
+        let _ = self.1.send(match &input {
+            Input::Awake(readings) => readings.len(),
+            _ => 0,
+        });
+        self.0.handle(now, input)
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.0.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+/// Z7400.
+#[tokio::test]
+async fn the_first_input_after_a_load_or_a_stall_has_the_readings_from_meanwhile() {
+    let (hub, folder) = (Arc::new(hub()), tempfile::TempDir::new().unwrap());
+    let (links, theirs) = (Links::new(), hub.clone());
+    std::thread::spawn(move || crate::vigil::run(&theirs));
+    let (sender, heard) = std::sync::mpsc::channel();
+    let mut driver = driver(&hub, &links, &folder);
+    driver.machine = Box::new(Listening(driver.machine, sender));
+
+    for _ in ["load", "stall"] {
+        while hub.vigil.readings.lock().len() < 3 {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert!(driver.handle(Lane::OWN, Input::Queue(0)).is_continue());
+        let heard = Vec::from_iter(heard.try_iter());
+        assert!(matches!(heard[..], [readings, 0] if readings >= 3));
+    }
 
     driver.writer.finish();
     driver.jobs.finish();

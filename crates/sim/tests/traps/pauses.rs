@@ -180,6 +180,46 @@ fn two_that_were_paused_beside_f_dark_resume() {
     assert!(resumes(&[0, 1]), "they wait for the dark ones");
 }
 
+/// Lets `span` pass, in which the processes of `busy` read their clocks.
+fn keep_vigil(cluster: &mut Cluster, busy: &[ValidatorId], span: u64) {
+    for _ in 0..span / 250 {
+        cluster.run(250);
+        busy.iter().for_each(|&id| cluster.read_clocks(id));
+    }
+}
+
+/// Bug Z7400.
+#[test]
+fn two_whose_own_work_took_long_beside_f_dark_go_on() {
+    let mut cluster = Cluster::new(Founding::new(7, &[100, 0, 0], Parameters::default()));
+    (5..7).for_each(|id| cluster.crash(id));
+    cluster.run(1_000);
+    (0..2).for_each(|id| cluster.pause(id, 60_000));
+    keep_vigil(&mut cluster, &[0, 1], 60_250);
+    assert_eq!(cluster.count(0, Event::Paused), 0);
+    let payment = cluster.founding.transfer(ALICE, 0, SHOP, 1);
+    cluster.pay(payment, &[0, 1, 2, 3, 4]);
+}
+
+/// The snapshot is taken and resumed in such work. The clocks jump at its start, in its middle, or at its end.
+#[test]
+fn own_work_hides_no_snapshot() {
+    let jumps: [fn(&mut Cluster); 2] = [|it| it.run(9_000), |it| it.skew(0, 9_000)];
+    for (before, after) in [(0, 20_000), (10_000, 10_000), (20_000, 0)] {
+        for jump in jumps {
+            let mut cluster = honest_cluster();
+            cluster.run(1_000);
+            cluster.pause(0, 60_000);
+            keep_vigil(&mut cluster, &[0], before);
+            jump(&mut cluster);
+            keep_vigil(&mut cluster, &[0], after);
+            cluster.pause(0, 0);
+            cluster.await_vault(0, false);
+            assert!(cluster.validator(0).safety().awaits_denials());
+        }
+    }
+}
+
 /// Bug Z7000. Nobody lies. Validator 3 has missed the payment, and validator 2, which remembers it, is cut off.
 #[test]
 fn two_snapshots_do_not_clear_each_other() {
