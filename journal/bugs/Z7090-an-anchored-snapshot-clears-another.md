@@ -1,6 +1,6 @@
 # Z7090: An anchored snapshot clears one that has no anchor
 
-> 2027-01-10, `f922fd59`. Rank 1. **Fixed.**
+> 2027-01-10, `f922fd59`. Rank 1. **Fixed.** The fix below missed short gaps, and [Z7445](Z7445-a-short-anchored-snapshot-clears-another.md)'s has taken its place.
 
 **Found by** a model, as the second reader of the fix of [Z7000](Z7000-two-snapshots-clear-each-other.md), on real processes.
 

@@ -12,7 +12,7 @@
 //! With no anchor, a long *pause* is a break, since a resumed snapshot of memory looks like one. Until peers have answered, the process
 //! signs nothing, and answers as one that doubts, so that snapshots cannot clear each other. A restart changes none of that. Any peer
 //! that has followed its log further then exposes it. A claim that is not yet admitted ends at a pause, as at a restart.
-//! With an anchor, it answers as one that doubts until that has confirmed a round from after the pause.
+//! With an anchor, no clock is needed. It answers a survey as one that doubts, unless that has confirmed a round since the question came.
 //!
 //! # Why b and c are safe
 //!
@@ -26,7 +26,7 @@
 //!
 //! A restore from backups can impair any number of seats at once. But its files show that they are copies, so it is denied b.
 
-use crate::{Adopted, ImpossibleLock, Instant, Now, Safety};
+use crate::{Adopted, ImpossibleLock, Instant, Now, Pending, Safety};
 use lantern_protocol::{
     Life, Lineup, Network, Position, Signed, Slot, ValidatorId,
     wire::{Claims, LifeReport, LifeStage, Request, Survey},
@@ -263,9 +263,17 @@ impl Safety {
     pub fn stage_for_peers(&self) -> LifeStage {
         let stage = self.life_stage();
         let was_paused = stage == LifeStage::Restarting && self.recovery.state.was_paused();
-        match was_paused || self.paused_at().is_some() || self.wal.is_pause_unconfirmed() {
+        match was_paused || self.paused_at().is_some() {
             true => stage.min(LifeStage::Doubting),
             false => stage,
+        }
+    }
+
+    /// The same, for a survey that does not wait for the log. `asked` was held when its question came.
+    pub fn stage_at_once(&self, asked: &Pending<()>) -> LifeStage {
+        match self.wal.awaits_anchor(asked) {
+            true => self.stage_for_peers().min(LifeStage::Doubting),
+            false => self.stage_for_peers(),
         }
     }
 

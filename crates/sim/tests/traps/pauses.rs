@@ -9,7 +9,8 @@ use super::{
     *,
 };
 use lantern_protocol::wire::{Reply, Request};
-use lantern_validator_rules::anchor::Row;
+use lantern_sim::MemoryDisk;
+use lantern_validator_rules::{Handover, anchor::Row};
 
 /// Validator 0 is put back to before its vote for the shop, and is cut off. Validator 2 holds the rival, and has followed
 /// validator 0 further. Returns the receipt.
@@ -255,20 +256,29 @@ fn two_snapshots_do_not_clear_each_other() {
 /// Bug Z7090. The same, but validator 1 has an anchor, which does not answer.
 #[test]
 fn nor_does_an_anchored_snapshot_clear_another() {
+    beside_an_anchored_snapshot(|cluster, image| cluster.resume_image(1, image));
+}
+
+/// Bug Z7445.
+#[test]
+fn nor_does_one_that_has_seen_no_pause() {
+    beside_an_anchored_snapshot(|cluster, (disk, _)| cluster.resume_snapshot(1, disk));
+}
+
+fn beside_an_anchored_snapshot(resume: fn(&mut Cluster, (MemoryDisk, Handover))) {
     let mut cluster = honest_cluster();
     cluster.anchor(1);
     joins(&mut cluster, 1);
     cluster.run(1_000);
-    let images = [0, 1].map(|id| cluster.image(id));
+    let [unanchored, anchored] = [0, 1].map(|id| cluster.image(id));
     cluster.isolate(3);
     cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 100), HONEST);
     cluster.run(60_000);
 
     scatter(&mut cluster);
     cluster.set_anchor_down(1, true);
-    for (id, image) in (0..).zip(images) {
-        cluster.resume_image(id, image);
-    }
+    cluster.resume_image(0, unanchored);
+    resume(&mut cluster, anchored);
     for (one, other) in [(0, 1), (0, 3), (1, 3)] {
         cluster.mend(one, other);
     }

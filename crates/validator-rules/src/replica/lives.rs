@@ -54,10 +54,6 @@ impl Replica {
         self.safety.await_denials(Now { wall, ..self.now });
     }
 
-    pub fn await_anchor(&mut self) {
-        self.safety.await_anchor();
-    }
-
     pub fn begin_round_among(&mut self, members: BTreeMap<ValidatorId, Option<Signed<Life>>>) {
         self.safety.begin_round_among(self.now.steady, members);
     }
