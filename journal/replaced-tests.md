@@ -2267,3 +2267,8 @@ The hoarders' seeds now ask for three, as that verdict says. The third rival is 
 
 `what_cannot_be_paid_is_not_signed_and_an_order_from_elsewhere_is_unsure` demanded `unsure` when a restored keyring repeated an id with a reference. Since [Z7080](bugs/Z7080-a-marker-stretches-the-word.md) it finds that payment. The test now demands the first transfer for that id, `unsure` for another id with the same contents, and the same balance.
 A model that did not make the change judged it as strict, and slightly stricter on which transfer is returned. It no longer asks for that id as a restored keyring's first call.
+
+## An order's read is a quiet one
+
+"Confirm an order's slot in one round" changed two lists of requests. In `alone.test.ts` (Z4621) and `prepared.test.ts`, an order now makes one `quiet` read where it made one `lane` read. Both still demand a quorum's proof after the tap, and no glance.
+The fake gateways of both SDKs answer quiet reads, and the Rust one counts one that gets a proof as a read. So their other tests, with their assertions unchanged, now take that path.

@@ -114,6 +114,17 @@ pub fn lane_query() -> LaneQuery {
     }
 }
 
+fn quiet_query() -> lantern_protocol::QuietQuery {
+    let Query { nonce, account } = query();
+    lantern_protocol::QuietQuery {
+        nonce,
+        account,
+        next: 1,
+        credited: 3,
+        debited: 2,
+    }
+}
+
 fn opening(owner: u8, lane: u16, base: u128) -> SignedTransfer {
     Transfer::opening(wallet(owner).address().lane(lane), base).sign(&NETWORK, wallet(owner))
 }
@@ -295,6 +306,7 @@ pub fn requests() -> Vec<Request> {
         Request::Finish(batch()),
         Request::Proofs(vec![proof()]),
         Request::LaneRead(Read::new(vec![lane_query()])),
+        Request::Quiet(vec![quiet_query()], Lineup::ZERO),
         Request::Lanes(slot.sender),
         Request::Blocked(vec![Blocked {
             transfer: transfer([0, 0, 1, 5]),
@@ -469,6 +481,15 @@ fn read_replies() -> Vec<Reply> {
         Reply::Pushed(pushed.clone()),
         Reply::PushedParts(pushed, vec![(2, part_barrier().statement)]),
         Reply::PartBarrier(part_barrier()),
+        Reply::Quiet(signed(
+            1,
+            lantern_protocol::QuietResult {
+                lineup: Lineup::ZERO.id(),
+                leaves: 2,
+                root,
+                agreed: 1,
+            },
+        )),
         Reply::PartResult(
             vec![None, Some(<_>::default())],
             signed(1, Query::result(0, 2, root)),

@@ -191,7 +191,7 @@ fn requests_keep_their_bytes() {
     let padding = Request::Padding(vec![0; 3]);
 
     let name = names!(Request: Claims Lodge LifeReport WantBallot UndecidedOrBlocked Coverage Compact ShortKey Shorten MayWait
-        AwaitParts Unseen Attest AttestLanes
+        AwaitParts Unseen Attest AttestLanes Quiet
         Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Finish Propose Endorse Padding Vouch Proofs Notices
@@ -232,7 +232,7 @@ fn replies_keep_their_bytes() {
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
         Page Entries Rejected Notices Timing SharedEntries LaneResult Lanes
-        Rosters ShortKey Share);
+        Rosters ShortKey Share Quiet);
     pin_kinds(
         WIRE,
         "replies",

@@ -1136,3 +1136,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7088](Z7088-own-lookalikes-hide-a-paid-id.md) | 1 | An account's own look-alikes hide an id that another account paid | Fixed |
 | [Z7085](Z7085-plain-payments-starve-a-marker.md) | 2 | Another process's plain payments starve a payment with a marker | Fixed |
 | [Z7089](Z7089-a-store-put-back-in-place-keeps-an-approval.md) | 3 | A store that is copied back over itself, on a quiet network, brings back a revoked approval | Open |
+| [Z7320](Z7320-a-tap-waits-for-two-rounds.md) | 2 | A tap waits for both rounds of a read | Fixed |

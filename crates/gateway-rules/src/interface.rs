@@ -6,8 +6,8 @@ use super::{
 };
 use lantern_protocol::{
     Address, Certificate, CompactProof, Credits, CreditsQuery, DoubleVote, Inclusion, LaneProof,
-    LaneQuery, ManyProof, ManyQuery, Millis, Query, ReadProof, Receipt, Signed, SignedTransfer,
-    Slot, UndecidedPage, ValidatorId, Verified,
+    LaneQuery, ManyProof, ManyQuery, Millis, Query, QuietProof, QuietQuery, ReadProof, Receipt,
+    Signed, SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
     api::{AccountView, Delivered, Glance, LanesView, PaymentEvent, UndecidedQuery},
     wire::{ReplyFrame, RequestFrame},
 };
@@ -151,6 +151,8 @@ pub enum Call {
     CompactRead(Query),
     /// Likewise for a [`Call::LaneRead`].
     CompactLaneRead(LaneQuery),
+    /// Have a quorum confirm that an account is as expected, and has nothing open. It may end with no proof.
+    Quiet(QuietQuery),
     /// Take the validators' word on an account's lanes.
     Lanes(Address),
     /// Take the nearest validators' word on an account's next slot.
@@ -165,7 +167,7 @@ impl Call {
     /// What it is charged, roughly in proportion to the work that it gives a committee of this `size`.
     pub(super) fn cost(&self, size: usize) -> u64 {
         match self {
-            Self::Read(_) | Self::LaneRead(_) => cost::READ,
+            Self::Read(_) | Self::LaneRead(_) | Self::Quiet(_) => cost::READ,
             Self::CompactRead(_) | Self::CompactLaneRead(_) => cost::READ,
             Self::ReadMany(query) => cost::READ + query.accounts.len() as u64 / cost::LISTED,
             Self::AccountInfo(_) | Self::Lanes(_) => {
@@ -197,6 +199,7 @@ pub enum Response {
     ReadMany(ManyProof),
     LaneRead(LaneProof),
     Compact(CompactProof),
+    Quiet(Option<QuietProof>),
     Lanes(Arc<LanesView>),
     Glance(Glance),
     Undecided(Vec<Signed<UndecidedPage>>),

@@ -35,6 +35,7 @@ mod pace;
 mod peers;
 mod pool;
 mod queue;
+mod quiet_reads;
 mod quorum_calls;
 mod reads;
 mod recent;
@@ -76,6 +77,7 @@ use lantern_protocol::{
 use lantern_safety::Instant;
 use lookups::Asker;
 use pool::Submitter;
+use quiet_reads::QuietReads;
 use quorum_calls::QuorumCalls;
 use reads::{Form, Reads, Wanted};
 use std::sync::Arc;
@@ -89,6 +91,7 @@ pub struct Gateway {
     glances: Glances,
     reads: Reads,
     lane_reads: Reads<LaneQuery>,
+    quiet_reads: QuietReads,
     feed: Feed,
     fetches: relay::Fetches,
 }
@@ -103,6 +106,7 @@ impl Gateway {
             glances: Glances::default(),
             reads: Reads::new(&context),
             lane_reads: Reads::new(&context),
+            quiet_reads: QuietReads::new(),
             feed: Feed::default(),
             fetches: relay::Fetches::default(),
             context,
@@ -231,6 +235,15 @@ impl Gateway {
         self.quorum_calls.abandon(context);
         self.reads.begin_again(context);
         self.lane_reads.begin_again(context);
+        self.quiet_reads.abandon(context);
+    }
+
+    /// Tells it which `version` of the wire the link to `validator` has agreed on. Until then it takes that to be the newest.
+    pub fn set_wire(&mut self, validator: ValidatorId, version: u8) {
+        match version < Request::QUIET_SINCE {
+            true => self.quiet_reads.too_old.insert(validator),
+            false => self.quiet_reads.too_old.remove(&validator),
+        };
     }
 
     /// The lineup that it names now.
@@ -270,6 +283,7 @@ impl Gateway {
         self.feed.tick(context, &mut self.reads);
         self.reads.tick(context);
         self.lane_reads.tick(context);
+        self.quiet_reads.tick(context);
         self.fetches.tick(context);
     }
 
@@ -285,6 +299,7 @@ impl Gateway {
             || self.quorum_calls.is_busy()
             || self.reads.is_busy()
             || self.lane_reads.is_busy()
+            || self.quiet_reads.is_busy()
             || self.fetches.is_busy();
         let due = [
             busy.then_some(now + tuning::TICK),
@@ -445,6 +460,7 @@ impl Gateway {
             Call::CompactLaneRead(query) => {
                 (self.lane_reads).call(context, client, (Wanted::One(query), Form::Compact), ticket)
             }
+            Call::Quiet(query) => self.quiet_reads.call(context, ticket, query),
             Call::Read(query) => {
                 self.reads
                     .call(context, client, (Wanted::One(query), Form::Full), ticket)
@@ -485,6 +501,7 @@ impl Gateway {
                 self.quorum_calls.hear(context, from, id, reply)
             }
             reply if self.glances.awaits(id) => self.glances.hear(context, from, id, reply),
+            reply if self.quiet_reads.awaits(id) => self.quiet_reads.hear(context, from, id, reply),
             reply if self.feed.awaits(from, id) => self.feed.hear(context, from, id, reply),
             reply if self.reads.awaits(id) => {
                 for audit in self.reads.hear(context, from, id, reply) {

@@ -380,6 +380,9 @@ pub mod reads {
     /// The most reads under way, and the most lists that go on without a caller. Each holds an answer from every validator.
     pub const MAX_OPEN: usize = 64;
 
+    /// The most quiet reads under way. At their pace, that many fit in the time that each is given.
+    pub const MAX_OPEN_QUIET: usize = 128;
+
     /// The time between messages that pass on later barriers. Each costs signature checks.
     pub const FORWARD_BACKOFF: Backoff = Backoff {
         first: Duration(40),

@@ -79,6 +79,7 @@ enum Pulse {
 struct Health {
     pulse: Pulse,
     doubted_until: Instant,
+    version: u8,
 }
 
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
@@ -103,6 +104,7 @@ impl Link {
         let health = Arc::new(Mutex::new(Health {
             pulse: Pulse::Down,
             doubted_until: Instant::now(),
+            version: 0,
         }));
         let share = dialer.share();
         let task = keep_up(
@@ -132,6 +134,11 @@ impl Link {
             Pulse::Reading(since) => since.elapsed() < STALLED_AFTER,
             Pulse::Held => true,
         }
+    }
+
+    /// The [version](Connection::version) of its latest connection, or zero if it has had none.
+    pub fn version(&self) -> u8 {
+        self.health.lock().version
     }
 
     /// Queues `frame`, from any thread, without waiting. While the link is down, it keeps for a second.
@@ -182,6 +189,7 @@ async fn keep_up(
         let error = match dialer.connect().await {
             Ok(Connection {
                 key,
+                version,
                 reader,
                 writer,
             }) => {
@@ -190,6 +198,7 @@ async fn keep_up(
                 *health.lock() = Health {
                     pulse: Pulse::Reading(opened),
                     doubted_until: doubt.map_or(opened, |_| opened + SUSPECT_LIFETIME.end),
+                    version,
                 };
                 on_event(LinkEvent::Up);
                 let Err(error) = tokio::select! {

@@ -38,6 +38,7 @@ impl Priority {
             | Reply::PartResult(..)
             | Reply::PartLaneResult(..)
             | Reply::LaneResult(..)
+            | Reply::Quiet(_)
             | Reply::ReadResult(..) => Self::Urgent,
             Reply::Status(_) | Reply::Claims(_) | Reply::Survey(_) | Reply::Rejected(_) => {
                 Self::Urgent

@@ -13,6 +13,7 @@
 //! | `GET /v1/accounts/{address}/payments?cursor=` | | server-sent [`PaymentEvent`]s |
 //! | `POST /v1/reads` | [`Query`] | [`ReadProof`](crate::ReadProof) |
 //! | `POST /v1/reads/lane` | [`LaneQuery`](crate::LaneQuery) | [`LaneProof`](crate::LaneProof) |
+//! | `POST /v1/reads/quiet` | [`QuietQuery`](crate::QuietQuery) | [`QuietProof`](crate::QuietProof), or null |
 //! | `POST /v1/reads/credits` | [`CreditsQuery`](crate::CreditsQuery) | signed [`Credits`](crate::Credits), from more than `f` validators |
 //! | `POST /v1/reads/undecided` | [`UndecidedQuery`] | a quorum of signed [`UndecidedPage`](crate::UndecidedPage)s |
 //! | `GET /v1/status` | | [`NetworkStatus`] |

@@ -4,13 +4,15 @@
 //! version reads all earlier ones. One release learns to read the new version, and still writes the old. Once everyone
 //! runs that, a second release writes it. Neighbouring releases therefore always understand each other, and operators can
 //! upgrade, or go back, one at a time. `docs/releases.md` has the steps.
+//!
+//! A request that its sender can do without need not wait for the second release, if it is sent only on links that agreed on its version.
 
 use std::{fmt, ops::RangeInclusive};
 
 /// The versions of one format that a build works with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {
-    /// It writes no kind that came after this version.
+    /// It needs no kind that came after this version.
     pub writes: u8,
     /// It reads every kind up to this version.
     pub reads: u8,

@@ -22,6 +22,7 @@ mod sealed {
     impl Sealed for lantern_protocol::PartBarrier {}
     impl Sealed for super::ReadResult {}
     impl Sealed for lantern_protocol::LaneResult {}
+    impl Sealed for lantern_protocol::QuietResult {}
     impl Sealed for super::UndecidedPage {}
     impl Sealed for super::Cut {}
     impl Sealed for lantern_protocol::CheckpointRequest {}

@@ -3,7 +3,7 @@
 // Credits only grow, and a slot fixes every debit before it, so the last read still proves the funds. A gateway's glance
 // says whether another copy has used the next slot since. That is only a hint. If it is false, the new transfer is beaten, or
 // is a rival that the gateway could have hidden from a read too. It serves no payment that has a reference,
-// which a lane that another copy has closed could pay again.
+// which a lane that another copy has closed could pay again. For those, a quiet read proves the same (read-quiet.ts).
 // `crates/client/src/wallet/ahead.rs` has the same rule.
 
 import type { Decimal } from "./bytes.ts";

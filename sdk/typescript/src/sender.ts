@@ -20,6 +20,8 @@ const LOOK_AGAIN_MS = 25;
 
 /** How far to go, and with whose leave. */
 export interface Goal extends Pick<Wish, "consents"> {
+  /** The amount of the new payment that is to follow, if nothing else is asked of the balance. */
+  spends?: bigint;
   /** Stop once this slot has settled, or its lane is closed. A later one must not hold it up. */
   through?: number;
   /** Set if this call asks for the payment at `through`, or for all. No other call sends a payment at a till. */
@@ -58,7 +60,7 @@ export class Sender {
   async advance(client: Client, goal: Goal = {}): Promise<{ balance: Balance; unasked?: Transfer }> {
     const { asking = {} } = goal;
     for (;;) {
-      const balance = await this.#view.read(client, goal.through);
+      const balance = await this.#view.read(client, goal.through, goal.spends);
       if (balance.next > (goal.through ?? Infinity)) return { balance };
 
       const claim = await this.#outbox.claimAt(balance.next);

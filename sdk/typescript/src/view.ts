@@ -81,12 +81,15 @@ export class View {
   /**
    * A quorum read. If the key has been used elsewhere, or may be contested, it first takes in what was signed there.
    * It does not wait for a busy account to rest once that is past the slot `through`, and only `next` is then exact.
+   * If an earlier read covers all that the caller `spends`, a quiet read may do, which leaves out later credits.
    */
-  async read(client: Client, through = Infinity): Promise<Balance> {
+  async read(client: Client, through = Infinity, spends?: bigint): Promise<Balance> {
     const last = this.next === undefined && (await lastIfAlone(this.#outbox));
     if (last) this.next ??= last.transfer.sequence + 1;
-    for (;;) {
-      const balance = await client.balance(this.#address);
+    for (let kept = spends === undefined ? undefined : await this.#kept(spends); ; kept = undefined) {
+      const balance = await (kept
+        ? client.balanceExpecting(this.#address, kept)
+        : client.balance(this.#address));
       this.#ahead = undefined;
       const { next, held } = balance;
       this.top = balance;
@@ -137,6 +140,14 @@ export class View {
 
   /** What an earlier read proves, if that and a gateway's glance can stand for a new one before paying `amount`. */
   async glance(client: Client, amount: bigint): Promise<Balance | undefined> {
+    const balance = await this.#kept(amount);
+    if (!balance || (await client.glance(this.#address)) !== balance.next) return undefined;
+    [this.next, this.top] = [balance.next, balance];
+    return balance;
+  }
+
+  /** What a read would show if no other copy of the key has signed, provided that this is enough to pay `amount` on. */
+  async #kept(amount: bigint): Promise<Balance | undefined> {
     const last = await lastIfAlone(this.#outbox);
     const balance = last && balanceAfter(last);
     const isQuiet =
@@ -145,9 +156,7 @@ export class View {
       this.#held === 0n &&
       this.closed.size === laneOf(balance.next) &&
       amount <= this.#rules.spare(balance);
-    if (!isQuiet || (await client.glance(this.#address)) !== balance.next) return undefined;
-    [this.next, this.top] = [balance.next, balance];
-    return balance;
+    return isQuiet ? balance : undefined;
   }
 
   /** Asks every gateway what the key has signed, from the slot `from` on and in closed lanes. */

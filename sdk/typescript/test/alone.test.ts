@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Client, Wallet } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
+import { verifyQuietRead, type QuietProof } from "../src/read-quiet.ts";
 import { gateway, Ledger, OPENING } from "./support/fake.ts";
 import { scratch } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
@@ -14,10 +15,10 @@ const plain = (number: number) => ({ ...order(number), reference: undefined });
 
 /** The `phone` has paid order 1, and is opened anew for each call. `ways.glance` replaces the gateway's answer to one. */
 async function setUp(t: TestContext) {
-  const [ledger, paths, ways] = [new Ledger(), [] as string[], { glance: undefined as unknown }];
+  const [ledger, paths, ways] = [new Ledger(), [] as string[], {} as { glance?: unknown; quiet?: unknown }];
   const url = await gateway(t, ledger, (answer, path) => {
     if (path !== "/v1/rosters") paths.push(path.split("/").at(-1)!);
-    return (path.endsWith("/next") && ways.glance) || answer;
+    return (path.endsWith("/next") && ways.glance) || (path.endsWith("/quiet") && ways.quiet) || answer;
   });
   const device = (folder = scratch(t)) => {
     return () => new Wallet(new Client(network, [url], { timeoutMs: 120_000 }), alice, fileStore(folder));
@@ -65,7 +66,32 @@ test("after a false glance, a payment is beaten, though the other looks the same
 test("no glance serves an order, since only a read shows a closed lane (Z4621)", async (t) => {
   const { paths, phone } = await setUp(t);
   await phone().pay(order(2));
-  assert.deepEqual(paths, ["lane", "transfers"]);
+  assert.deepEqual(paths, ["quiet", "transfers"]);
+});
+
+test("an order that the last read does not cover gets a whole read (Z7320)", async (t) => {
+  const { paths, phone } = await setUp(t);
+  await assert.rejects(phone().pay({ ...order(2), amount: OPENING }), { code: "insufficient_funds" });
+  assert.deepEqual(paths, ["lane"]);
+});
+
+test("an old or a spoilt proof of a quiet read hides no payment of another device", async (t) => {
+  const { ledger, ways, phone, laptop } = await setUp(t);
+  const { credited, debited, next } = ledger.counters(alice.address);
+  const query = { nonce: "00".repeat(16), account: alice.address, credited, debited, next };
+  const old = ledger.readQuiet(query) as QuietProof;
+  verifyQuietRead(network, query, old);
+  for (const spoilt of [
+    { ...old, witnesses: old.witnesses.slice(1) },
+    { ...old, lineup: { committee: 0, hash: "01".repeat(32) } },
+    ledger.readQuiet(query, "2") as QuietProof,
+  ])
+    assert.throws(() => verifyQuietRead(network, query, spoilt));
+
+  await laptop().pay(order(2));
+  ways.quiet = old;
+  await phone().pay(order(3));
+  assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2, 3], 0]);
 });
 
 test("a payment that is meant to be one more does not take another device's receipt", async (t) => {

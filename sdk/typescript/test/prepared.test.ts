@@ -31,7 +31,7 @@ test("a prepared payment makes no read, and the next one does", async (t) => {
   for (const payment of [plain(1), order(2)]) await phone.pay(payment);
   assert.deepEqual(
     paths.filter((it) => it !== "/v1/rosters"),
-    ["/v1/transfers", "/v1/reads/lane", "/v1/transfers"],
+    ["/v1/transfers", "/v1/reads/quiet", "/v1/transfers"],
   );
 });
 

@@ -8,10 +8,10 @@ use super::{
 };
 use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures_util::{StreamExt as _, TryStreamExt as _, stream};
+use futures_util::{FutureExt as _, StreamExt as _, TryStreamExt as _, stream};
 use lantern_protocol::{
     Address, CompactProof, Equivocation, Lane, LaneBalance, LaneProof, LaneQuery, MAX_RUN, Network,
-    Nonce, SignedTransfer, Slot, api::LanesView,
+    Nonce, QuietProof, QuietQuery, SignedTransfer, Slot, api::LanesView,
 };
 use lantern_wallet_rules::{Hold, Row, Rules};
 use std::time::Duration;
@@ -82,6 +82,50 @@ impl Client {
                 return Ok(rows);
             }
         }
+    }
+
+    /// As [`Self::rows`], for a payer that has `expected` rows, all spent but the highest. If a quorum confirms them, which takes
+    /// one round, they are returned. The account may then have been credited more than they say.
+    pub(crate) async fn rows_expecting(
+        &self,
+        account: Address,
+        expected: Rows,
+    ) -> Result<Rows, Error> {
+        let client = self.since(self.began());
+        let is_quiet = client.is_quiet(account, expected.top).shared();
+        let read = async {
+            _ = timeout(
+                (2 * self.hedge).min(client.time_left() / 8),
+                is_quiet.clone(),
+            )
+            .await;
+            client.rows(account, &expected).await
+        };
+        tokio::select! {
+            biased;
+            true = is_quiet.clone() => Ok(expected.clone()),
+            rows = read => rows,
+        }
+    }
+
+    /// Whether a [quiet read](QuietProof) confirms `top`. Any other answer ends it, since an ordinary read will do.
+    async fn is_quiet(&self, account: Address, top: Row) -> bool {
+        let query = &QuietQuery {
+            nonce: Nonce(lantern_protocol::entropy::fresh()),
+            account,
+            next: top.next,
+            credited: top.credited,
+            debited: top.debited,
+        };
+        let attempt = |gateway: Gateway| async move {
+            let proof = gateway.post::<Option<QuietProof>>("/v1/reads/quiet", query);
+            let Ok(Some(proof)) = proof.await else {
+                return Ok(false);
+            };
+            let checked = gateway.check(|| proof.verify(&self.network, query));
+            Ok(checked.await.is_ok())
+        };
+        self.race(2 * self.hedge, attempt).await.unwrap_or(false)
     }
 
     /// Each lane has a read of its own. If an opening settles between two, one may show the row that it cut, and the other

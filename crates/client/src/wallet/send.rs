@@ -25,10 +25,8 @@ impl Wallet {
     /// Pays, and returns the receipt. After [`Error::Pending`] or a crash, call this again with the same
     /// [key](Payment::key), or call [`Self::finish`].
     pub async fn pay(&self, payment: Payment) -> Result<Verified<Receipt>, Error> {
-        let wallet = self.timed(1).sparing_the_read(&payment).await?;
-        let payments = slice::from_ref(&payment);
-        let vet = || wallet.vet(payments, self.opened_at);
-        let (signed, new) = wallet.mark_and_sign(payments, vet).await?;
+        let (wallet, payments) = (self.timed(1), slice::from_ref(&payment));
+        let (signed, new) = wallet.sign_sparing_the_read(&payment).await?;
         let sequence = signed[0].transfer.sequence;
         if new == 0 && self.fate(sequence).await? == Some(Fate::Pending) {
             wallet.check_lane().await?;

@@ -145,7 +145,7 @@ impl Wallet {
     /// Reads every row, and records what that shows.
     pub(super) async fn survey(&self) -> Result<Rows, Error> {
         let earlier = self.transact(|books| Ok(books.rows()?)).await?;
-        let rows = self.client.rows(self.address(), &earlier).await?;
+        let rows = self.read_rows(&earlier).await?;
         self.lane.fetch_max(rows.top.lane(), Relaxed);
 
         let (rules, noted) = (self.client.rules(self.address()), rows.clone());

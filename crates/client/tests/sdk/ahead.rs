@@ -88,20 +88,80 @@ async fn a_wallet_that_is_opened_anew_pays_with_no_read_unless_the_payment_has_a
     assert_eq!(amounts(&fake), [11, 12, 20, 30]);
 }
 
+/// Bug Z7320.
+#[tokio::test]
+async fn an_orders_one_read_is_a_quiet_one_while_the_last_read_covers_it() {
+    let (fake, phone, _) = Device::pair().await;
+    assert_eq!(phone.pay(order(2)).await.unwrap().1, 1);
+    assert_eq!(fake.ledger().quiet, 1);
+
+    give(&fake, 500);
+    let dear = Payment {
+        amount: FUNDS,
+        key: Some("dear".into()),
+        ..plain(0)
+    };
+    assert_eq!(phone.pay(dear.stamped(fake.sender)).await.unwrap().1, 1);
+    assert_eq!(fake.ledger().quiet, 1);
+}
+
+#[tokio::test]
+async fn an_old_proof_of_a_quiet_read_hides_no_payment_of_another_device() {
+    let (fake, phone, laptop) = Device::pair().await;
+    let wallet = phone.open().await;
+    let small = Payment {
+        recipient: crate::fake::unopened(),
+        amount: 1,
+        key: Some("small".into()),
+        ..plain(0)
+    };
+    wallet.pay(small.stamped(fake.sender)).await.unwrap_err();
+    let old = fake.ledger().last_quiet.clone();
+    assert!(old.is_some());
+
+    let paid = laptop.pay(order(2)).await.unwrap().0;
+    fake.ledger().false_quiet = old;
+    assert_eq!(phone.pay(order(2)).await.unwrap().0, paid);
+    assert_eq!(phone.pay(order(3)).await.unwrap().0.sequence, 2);
+    assert_eq!(fake.ledger().seen.len(), 3, "no rival was signed");
+}
+
+/// The last read covers each, and only a later credit covers both.
+#[tokio::test]
+async fn two_payments_at_once_are_not_refused_for_an_old_balance() {
+    let (fake, phone, _) = Device::pair().await;
+    give(&fake, 500);
+    let wallet = phone.open().await;
+    let pay = |key: &str| {
+        wallet.pay(
+            Payment {
+                key: Some(key.into()),
+                ..plain(600)
+            }
+            .stamped(fake.sender),
+        )
+    };
+    tokio::try_join!(pay("one"), pay("other")).unwrap();
+}
+
+fn give(fake: &Fake, amount: u64) {
+    let gift = Transfer {
+        sender: key(9).address(),
+        sequence: 0,
+        recipient: fake.sender,
+        amount,
+        reference: Reference::default(),
+    };
+    fake.ledger().settled.insert(gift.slot(), gift);
+}
+
 #[tokio::test]
 async fn it_reads_if_the_last_read_does_not_cover_the_sum() {
     let (fake, phone, _) = Device::pair().await;
     let short = phone.pay(plain(FUNDS)).await;
     assert!(matches!(short, Err(Error::InsufficientFunds { .. })));
 
-    let gift = Transfer {
-        sender: key(9).address(),
-        sequence: 0,
-        recipient: fake.sender,
-        amount: 500,
-        reference: Reference::default(),
-    };
-    fake.ledger().settled.insert(gift.slot(), gift);
+    give(&fake, 500);
     assert_eq!(phone.pay(plain(FUNDS)).await.unwrap().1, 1);
     assert_eq!(phone.pay(plain(400)).await.unwrap().1, 0);
 }

@@ -125,6 +125,12 @@ pub struct Ledger {
     pub seen: Vec<Transfer>,
     /// Every query that any gateway was ever sent, without its lane.
     pub queries: Vec<Query>,
+    /// How many of those were quiet reads that got a proof.
+    pub quiet: usize,
+    /// A proof that every quiet read is given, in place of its own answer.
+    pub false_quiet: Option<QuietProof>,
+    /// The last proof of one.
+    pub last_quiet: Option<QuietProof>,
     /// Every slot that was withdrawn from a gateway that held it.
     pub withdrawn: Vec<Slot>,
     /// How many transfers a dripping gateway has confirmed.
@@ -413,6 +419,7 @@ fn router() -> Router<Fake> {
         .route("/v1/reads", post(read))
         .route("/v1/reads/many", post(read_many))
         .route("/v1/reads/lane", post(lanes::read))
+        .route("/v1/reads/quiet", post(lanes::quiet))
         .route(
             "/v1/reads/undecided",
             post(async || respond(Err(Code::NotFound))),

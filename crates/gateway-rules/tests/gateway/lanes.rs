@@ -9,7 +9,7 @@ use lantern_protocol::{api::*, wire::*, *};
 
 const LANE: u64 = 1 << 40;
 
-fn world() -> World {
+pub fn world() -> World {
     let mut world = World::new(4, 20);
     world.cast(0..4, Role::Dark);
     world
@@ -42,7 +42,7 @@ fn ask(world: &mut World, call: Call) {
 }
 
 /// The last request that `is_wanted`.
-fn request(world: &World, is_wanted: fn(&Request) -> bool) -> (Vec<ValidatorId>, RequestFrame) {
+pub fn request(world: &World, is_wanted: fn(&Request) -> bool) -> (Vec<ValidatorId>, RequestFrame) {
     let sent = world.effects.iter().rev().find_map(|effect| match effect {
         Effect::Send { to, ask } if is_wanted(&ask.request) => Some((to.clone(), ask.clone())),
         _ => None,
@@ -50,7 +50,7 @@ fn request(world: &World, is_wanted: fn(&Request) -> bool) -> (Vec<ValidatorId>,
     sent.expect("it was sent")
 }
 
-fn reply(world: &mut World, from: ValidatorId, id: u64, reply: Reply) {
+pub fn reply(world: &mut World, from: ValidatorId, id: u64, reply: Reply) {
     let frame = ReplyFrame { id, reply }.verified(&world.network).unwrap();
     world.input(0, Input::Reply(from, frame));
 }

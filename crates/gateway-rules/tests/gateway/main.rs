@@ -21,6 +21,7 @@ mod load;
 mod lookups;
 mod overload;
 mod paying;
+mod quiet_reads;
 mod random;
 mod refusals;
 mod relaying;

@@ -299,6 +299,17 @@ const REQUESTS: &[Sample<Request>] = &[
         }];
         Request::LaneRead(Read::new(queries))
     },
+    |_| {
+        let Query { nonce, account } = reads::query();
+        let query = lantern_protocol::QuietQuery {
+            nonce,
+            account,
+            next: 1,
+            credited: 3,
+            debited: 2,
+        };
+        Request::Quiet(vec![query], Lineup::ZERO)
+    },
     |_| Request::Lanes(address(ALICE)),
     |_| {
         Request::Unseen(lantern_protocol::wire::Unseen {
@@ -401,6 +412,15 @@ const REPLIES: &[Sample<Reply>] = &[
             vec![None],
             forger.statement(0, LaneQuery::result(0, 1, Digest::default())),
         )
+    },
+    |forger| {
+        let result = lantern_protocol::QuietResult {
+            lineup: Lineup::ZERO.id(),
+            leaves: 1,
+            root: Digest::default(),
+            agreed: 1,
+        };
+        Reply::Quiet(forger.statement(0, result))
     },
     |forger| Reply::ReadBarrier(forger.barrier(0)),
     |forger| {
@@ -581,6 +601,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::LaneRead(_)
         | Request::Attest(_)
         | Request::AttestLanes(_)
+        | Request::Quiet(..)
         | Request::Lanes(_)
         | Request::Unseen(_)
         | Request::Undecided(..)
@@ -625,7 +646,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::ReadBarrier(_) | Reply::ReadResult(..) | Reply::LaneResult(..) => 1,
         Reply::PartBarrier(_) | Reply::PartResult(..) | Reply::PartLaneResult(..) => 1,
         Reply::Lanes(info) => info.locks.len(),
-        Reply::Credits(_) => 1,
+        Reply::Credits(_) | Reply::Quiet(_) => 1,
         Reply::Rosters(page) => page.rosters.iter().map(signatures_in_roster).sum(),
         Reply::Undecided(page) => {
             1 + 2 * page.statement.transfers.len() + page.statement.listed().count()

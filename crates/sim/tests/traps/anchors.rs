@@ -399,9 +399,18 @@ fn every_kind_of_read_waits_for_the_anchor() {
         lane,
     }];
     let (roots, slots) = (vec![Default::default()], Vec::new());
+    let (next, credited, debited) = Default::default();
+    let quiet = lantern_protocol::QuietQuery {
+        nonce,
+        account,
+        next,
+        credited,
+        debited,
+    };
     for request in [
         read_of_the_shop(&cluster, 0),
         Request::LaneRead(Read::new(queries)),
+        Request::Quiet(vec![quiet], Lineup::ZERO),
         Request::Undecided(Query { nonce, account }, None, Lineup::ZERO),
         Request::Credits(CreditsQuery { roots, slots }),
     ] {

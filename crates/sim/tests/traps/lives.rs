@@ -33,7 +33,7 @@ pub(super) fn recovers(cluster: &mut Cluster, validator: Party) {
 }
 
 /// A second process for a seat, on an empty disk. Everyone but the first process reaches it in that one's place.
-fn standby(cluster: &mut Cluster, seat: ValidatorId) -> Party {
+pub(super) fn standby(cluster: &mut Cluster, seat: ValidatorId) -> Party {
     let twin = cluster.add_twin(seat);
     cluster.wipe(twin);
     ALL.iter().for_each(|&peer| cluster.divert(peer, twin));

@@ -22,6 +22,7 @@ pub(crate) fn lineup_of(request: &Request) -> Option<Lineup> {
         Request::Undecided(.., lineup)
         | Request::UndecidedOrBlocked(.., lineup)
         | Request::Receipt(_, lineup)
+        | Request::Quiet(_, lineup)
         | Request::Shorten(_, Occasion::Lineup(lineup))
         | Request::WantBallot(_, lineup) => Some(lineup.clone()),
         _ => None,

@@ -39,6 +39,7 @@ mod counters;
 mod credits;
 mod direct;
 mod proposals;
+mod quiet;
 mod reading;
 mod undecided;
 mod waits;
@@ -61,6 +62,7 @@ use lantern_protocol::{
 };
 use lantern_safety::{Hasher, Instant, Pending};
 use proposals::FirstAnswers;
+use quiet::QuietReads;
 use reading::{Reading, RoundOne};
 use std::collections::BTreeMap;
 use waits::Waits;
@@ -80,6 +82,7 @@ pub(super) struct Reads {
     waits: Waits,
     signed: Signatures,
     direct: Direct,
+    pub quiet: QuietReads,
 }
 
 impl Reads {
@@ -96,6 +99,7 @@ impl Reads {
                 lanes: FirstAnswers::new(&hasher),
             },
             direct: Direct::new(hasher),
+            quiet: QuietReads::default(),
         }
     }
 
@@ -303,6 +307,7 @@ impl Reads {
     }
 
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &mut Follower) {
+        self.quiet.tick(replica, net);
         self.begin_round_one(replica);
         for reading in &mut self.readings {
             reading.round_one(replica, net, &mut self.waits, &mut self.direct);

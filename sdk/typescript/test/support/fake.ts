@@ -20,6 +20,7 @@ import {
 } from "../../src/index.ts";
 import { baseOf, firstOf, laneOf } from "../../src/lane.ts";
 import type { LaneProof, Query, ReadProof } from "../../src/read.ts";
+import { quietLeaf, type QuietProof, type QuietQuery } from "../../src/read-quiet.ts";
 import { gatewayRank } from "../../src/retry.ts";
 import type { Bundle } from "../../src/receipt.ts";
 import { serve } from "./harness.ts";
@@ -144,6 +145,19 @@ export class Ledger extends EventEmitter {
     return proveLane({ nonce, account, lane }, counters, on);
   }
 
+  readQuiet(query: QuietQuery, agreed = "1"): QuietProof | "not_found" {
+    const { next, credited, debited } = this.counters(query.account);
+    const isAlike =
+      next === query.next && debited === query.debited && BigInt(credited) >= BigInt(query.credited);
+    if (!isAlike || this.locks(query.account).length > 0) return "not_found";
+    const lineup = { committee: 0, hash: "00".repeat(32) };
+    const result = join(new Uint8Array(34), u16(1), hash("leaf", quietLeaf(query)), decimal(agreed, 16));
+    const witnesses = quorumOf(network).map((key, signer) => {
+      return { signer, agreed, signature: key.sign("lantern/quiet", network.message(result)) };
+    });
+    return { lineup, leaf: 0, leaves: 1, path: [], witnesses };
+  }
+
   credits(query: Parameters<typeof creditsId>[0]) {
     const root = query.roots[0]!;
     const places = query.slots.map(
@@ -266,6 +280,7 @@ async function route(ledger: Ledger, path: string, request: IncomingMessage) {
   if (kind === "receipts") return ledger.deliver((await json(request)) as Receipt);
   if (path === "/v1/reads/credits") return ledger.credits((await json(request)) as any);
   if (path === "/v1/reads/lane") return ledger.readLane((await json(request)) as any);
+  if (path === "/v1/reads/quiet") return ledger.readQuiet((await json(request)) as any);
   if (kind === "reads") return ledger.read((await json(request)) as Query);
   if (path.endsWith("/next"))
     return { next: ledger.counters(account).next, locked: ledger.locks(account).length > 0 };

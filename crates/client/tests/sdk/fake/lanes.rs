@@ -155,6 +155,43 @@ pub(super) async fn read(
     })
 }
 
+pub(super) async fn quiet(
+    State(fake): State<Fake>,
+    Json(query): Json<QuietQuery>,
+) -> Json<Option<QuietProof>> {
+    let QuietQuery { nonce, account, .. } = query;
+    let top = fake.rows(account).pop().unwrap();
+    let is_locked = (fake.open_locks().iter()).any(|it| it.transfer.sender == account);
+    let is_alike = (top.next, top.debited) == (query.next, query.debited);
+    if is_locked || !is_alike || top.credited() < query.credited {
+        return Json(fake.ledger().false_quiet.clone());
+    }
+    fake.ledger().queries.push(Query { nonce, account });
+    fake.pass_read().await;
+
+    let result = QuietResult {
+        lineup: LineupId::ZERO,
+        leaves: 1,
+        root: QuietQuery::tree(&[query]).root(),
+        agreed: 1,
+    };
+    let witness = |signer| QuietWitness {
+        signer,
+        agreed: 1,
+        signature: Signed::new(&fake.network, signer, &key(signer as u8), result).signature,
+    };
+    let proof = Some(QuietProof {
+        lineup: LineupId::ZERO,
+        leaf: 0,
+        leaves: 1,
+        path: Vec::new(),
+        witnesses: fake.signers().map(witness).collect(),
+    });
+    let mut ledger = fake.ledger();
+    (ledger.quiet, ledger.last_quiet) = (ledger.quiet + 1, proof.clone());
+    Json(proof)
+}
+
 pub(super) async fn view(State(fake): State<Fake>, Path(address): Path<Address>) -> Response {
     match fake.look().await {
         Err(code) => super::respond(Err(code)),
