@@ -90,6 +90,10 @@ pub struct Flow {
     on_their_way: usize,
     /// By how much the next quorum is overdue.
     overdue: Duration,
+    /// For how long the oldest batch has been without one.
+    unanswered: Duration,
+    /// How long the latest receipts would have taken with no queues.
+    delay: Duration,
     /// What is owed for repeats. They may go on while one more lot of receipts would pay that.
     repeats: RateLimit<1>,
     last_refund: u64,
@@ -113,6 +117,8 @@ impl Flow {
             share: Share::new(context.settings.siblings + 1),
             on_their_way: 0,
             overdue: Duration::ZERO,
+            unanswered: Duration::ZERO,
+            delay: FAR_ROUND_TRIP,
             repeats: RateLimit::default(),
             last_refund: 0,
             lap: None,
@@ -129,6 +135,7 @@ impl Flow {
     pub fn voted(&mut self, context: &Context, receipts: usize, took: Duration, delay: Duration) {
         let (now, took) = (context.now, context.peers.since_outage(context.now, took));
         self.share.add_receipts(receipts);
+        self.delay = delay;
         self.round_trip = Some(self.round_trip.map_or(took, |old| (old * 3 + took) / 4));
 
         self.waits.add(now, context.peers.quorums_wait(now - took));
@@ -184,6 +191,13 @@ impl Flow {
         let voted = self.waits.0.front().map(|(at, _)| *at);
         let silence = issued.map(|issued| now - issued.max(voted.unwrap_or(issued)));
         self.overdue = silence.unwrap_or_default() - self.round_trip() - tuning::CALM_INTERVAL * 2;
+        self.unanswered = now - issued.unwrap_or(now);
+    }
+
+    /// Whether a batch has waited at validators for most of the queueing that we accept. Other gateways' then do too, so a copy
+    /// of one of their transfers would only wait again. That shows long before the window is full.
+    pub fn is_late(&self, context: &Context) -> bool {
+        self.unanswered > self.delay + Duration(context.settings.queueing_ms) * 2 / 3
     }
 
     fn is_calm(&self) -> bool {

@@ -45,6 +45,7 @@ mod rosters;
 mod round;
 mod seen;
 mod share;
+mod shortfall;
 mod sibling_message;
 mod siblings;
 mod submit;
@@ -190,7 +191,7 @@ impl Gateway {
     /// Notes that the driver refuses these `slots` of `client` as [stale](Self::stale).
     pub fn turn_away(&mut self, client: Client, slots: &[Slot]) {
         let Context { now, overload, .. } = &mut self.context;
-        (slots.iter()).for_each(|&slot| overload.turn_away(*now, client, slot));
+        (slots.iter()).for_each(|&slot| overload.turn_away(*now, client, slot, *now));
     }
 
     /// In overload or a long backlog, how long a transfer that gets `overloaded` should stay away.
@@ -276,7 +277,7 @@ impl Gateway {
 
         poll_status(context);
         let is_busy = context.siblings.is_busy(context.now) && context.peers.has_quorum();
-        context.overload.tick(context.now, is_busy);
+        (context.overload).tick(context.now, is_busy, context.clients.held());
         self.submit.tick(context, &mut self.reads);
         self.quorum_calls.tick(context);
         self.glances.tick(context);
@@ -389,9 +390,9 @@ impl Gateway {
         self.context.siblings.is_backlog(self.context.now)
     }
 
-    /// Whether it has a backlog itself. A sibling's may be its own slowness.
+    /// Whether it has a backlog itself, or its batches are late. A sibling's backlog may be its own slowness.
     pub fn is_busy(&self) -> bool {
-        self.context.siblings.is_busy(self.context.now)
+        self.context.siblings.is_busy(self.context.now) || self.submit.flow().is_late(&self.context)
     }
 
     /// Whether no quorum answers, or can vote. It keeps its queue all the same, since no other gateway may be better off.

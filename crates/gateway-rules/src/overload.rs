@@ -1,25 +1,20 @@
-//! Overload: new transfers keep coming far faster than receipts do.
+//! Overload: what is turned away, while more comes than the network can carry. [`Shortfall`] says when that is.
 //!
-//! A backlog that an outage has left shrinks, so it is kept and served in order. An overload's queue only grows, and to serve
+//! Any other backlog shrinks, so it is kept and served in order. An overload's queue only grows, and to serve
 //! that in order would make every receipt late. So while an overload lasts, a transfer that has waited [too long](tuning::STALE_AFTER)
 //! is turned away when its turn comes, and a newer one takes its place. The queue is fair, so no light client waits that long.
 //!
 //! Wallets come back, and soon outnumber the new ones. So the gateway remembers whom it has turned away, and refuses those at the
-//! door while others are waiting. That costs no signature. Once the overload is over, they are a backlog like any other.
+//! door while others are waiting. That costs no signature. One that is let in again has the turn that it first had.
+//!
+//! That alone would starve a few for as long as a slight overload lasted. So whoever has [waited long](tuning::STARVED_AFTER) is
+//! let in ahead of new transfers, unless so many wait that all of them could not be served in that time.
 
-use super::{Client, tuning::overload as tuning};
+use super::{Client, shortfall::Shortfall, tuning::overload as tuning};
 use hashbrown::HashMap;
 use lantern_protocol::Slot;
 use lantern_safety::{Duration, Instant};
 use std::ops::Range;
-
-/// What has come and gone since it `began`.
-#[derive(Default)]
-struct Sample {
-    began: Instant,
-    new: usize,
-    receipts: usize,
-}
 
 /// A sender that has been turned away.
 #[derive(Clone, Copy, Default)]
@@ -28,15 +23,12 @@ struct Refused {
     end: u64,
     /// Whether it has yet to be let in again.
     is_out: bool,
+    /// Since when it has waited.
+    turn: Instant,
 }
 
 pub struct Overload {
-    sample: Sample,
-    last_receipt: Instant,
-    /// When the overload began, if there is one.
-    since: Option<Instant>,
-    /// When the last sample began, if that said otherwise. It takes two in a row to begin an overload, or to end one.
-    dissent: Option<Instant>,
+    shortfall: Shortfall,
     /// By a hash of the client and the sender, since anyone can name a sender. The newer first.
     refused: [HashMap<u64, Refused, ahash::RandomState>; 2],
     hasher: ahash::RandomState,
@@ -51,10 +43,7 @@ impl Overload {
     /// One that remembers at least the `most_refused` senders.
     pub fn new(hasher: ahash::RandomState, most_refused: usize) -> Self {
         Self {
-            sample: Sample::default(),
-            last_receipt: Instant::ZERO,
-            since: None,
-            dissent: None,
+            shortfall: Shortfall::default(),
             refused: [hasher.clone(), hasher.clone()].map(HashMap::with_hasher),
             hasher,
             most_refused,
@@ -66,8 +55,7 @@ impl Overload {
 
     /// Our own batches have given so many `receipts`.
     pub fn served(&mut self, now: Instant, receipts: usize) {
-        self.sample.receipts += receipts;
-        self.last_receipt = now;
+        self.shortfall.served(now, receipts);
     }
 
     /// A transfer for `slot` has come that is not in the pool. It `is_a_copy` if a sibling has had it. Returns whether it may
@@ -79,20 +67,34 @@ impl Overload {
         is_a_copy: bool,
         oldest: Instant,
     ) -> bool {
-        let known = self.find(client, slot);
-        let Refused { end, is_out } = known.unwrap_or_default();
-        self.sample.new += usize::from(!is_a_copy && slot.sequence >= end);
+        let known = self.find(client, slot).unwrap_or_default();
+        if !is_a_copy && slot.sequence >= known.end {
+            self.shortfall.came();
+        }
 
-        let has_no_room = self.since.is_some() && now >= oldest + tuning::STALE_AFTER / 4;
-        if has_no_room && (is_out || is_a_copy) {
-            self.turn_away(now, client, slot);
+        let has_no_room = self.shortfall.overload().is_some()
+            && now >= oldest + tuning::STALE_AFTER / 4
+            && !(known.is_out && self.is_starved(now, known.turn));
+        if has_no_room && (known.is_out || is_a_copy) {
+            self.turn_away(now, client, slot, now);
             return false;
         }
-        if is_out {
+        if known.is_out {
             let is_out = false;
-            self.note(client, slot, Refused { end, is_out });
+            self.note(client, slot, Refused { is_out, ..known });
         }
         true
+    }
+
+    /// Whether a sender that has waited since its `turn` must now be served.
+    pub fn is_starved(&self, now: Instant, turn: Instant) -> bool {
+        now >= turn + tuning::STARVED_AFTER && self.shortfall.is_within(tuning::STARVED_AFTER)
+    }
+
+    /// Since when the transfer for `slot` has waited, if it has been turned away before.
+    pub fn turn(&self, client: Client, slot: Slot) -> Option<Instant> {
+        let known = self.find(client, slot)?;
+        (slot.sequence < known.end).then_some(known.turn)
     }
 
     /// Brings what is known of these senders into the processor's cache. In a loop that does nothing else, the misses overlap.
@@ -102,13 +104,19 @@ impl Overload {
 
     /// Whether the sender of `slot` has been turned away since this transfer was let in. It would now lack its predecessor.
     pub fn is_out(&self, client: Client, slot: Slot) -> bool {
-        self.since.is_some() && self.find(client, slot).is_some_and(|it| it.is_out)
+        self.shortfall.overload().is_some() && self.find(client, slot).is_some_and(|it| it.is_out)
     }
 
-    pub fn turn_away(&mut self, now: Instant, client: Client, slot: Slot) {
-        let before = self.find(client, slot).unwrap_or_default().end;
-        let (end, is_out) = (before.max(slot.sequence.saturating_add(1)), true);
-        self.note(client, slot, Refused { end, is_out });
+    /// Notes that the transfer for `slot` is refused, which has waited `since` then.
+    pub fn turn_away(&mut self, now: Instant, client: Client, slot: Slot, since: Instant) {
+        let before = self.find(client, slot).unwrap_or_default();
+        let has_waited = before.is_out || slot.sequence < before.end;
+        let refused = Refused {
+            end: before.end.max(slot.sequence.saturating_add(1)),
+            is_out: true,
+            turn: if has_waited { before.turn } else { since },
+        };
+        self.note(client, slot, refused);
         self.refused_at = Some(now);
     }
 
@@ -134,7 +142,7 @@ impl Overload {
 
     /// When those transfers came that have waited too long, if they may wait for `patience`. What came before the overload is kept.
     pub fn stale(&self, now: Instant, patience: Duration) -> Range<Instant> {
-        self.since.unwrap_or(now)..now - patience
+        self.shortfall.overload().unwrap_or(now)..now - patience
     }
 
     /// Whether it has just turned a transfer away.
@@ -144,7 +152,7 @@ impl Overload {
 
     /// How long one that is turned away should stay away. Their number grows as the overload lasts, and their rate must not.
     pub fn rest(&self, now: Instant) -> Option<Duration> {
-        Some(((now - self.since?) / 2).min(tuning::LONGEST_REST))
+        Some(((now - self.shortfall.overload()?) / 2).min(tuning::LONGEST_REST))
     }
 
     /// The same for a wallet, which may also have met a full queue. Those that an overload leaves behind can be millions, and to
@@ -155,38 +163,13 @@ impl Overload {
         (self.rest(now)).max(in_backlog.filter(|rest| *rest >= tuning::STALE_AFTER))
     }
 
-    /// The gateway `is_busy` while it has a backlog of its own, that a quorum is working on.
-    pub fn tick(&mut self, now: Instant, is_busy: bool) {
+    /// The gateway `is_busy` while it has a backlog of its own, that a quorum is working on. It has so many transfers `held`.
+    pub fn tick(&mut self, now: Instant, is_busy: bool, held: usize) {
         self.busy_since = is_busy.then(|| self.busy_since.unwrap_or(now));
         if now >= self.next_generation {
             self.next_generation = now + tuning::LONGEST_REST * 2;
             self.age();
         }
-
-        let Sample {
-            began,
-            new,
-            receipts,
-        } = self.sample;
-        if now >= self.last_receipt + tuning::SAMPLE {
-            // This is an outage, which says nothing of what the network can carry.
-            (self.since, self.dissent) = (None, None);
-        } else if now < began + tuning::SAMPLE {
-            return;
-        } else {
-            let dissents = match self.since {
-                None => tuning::is_excess(new, receipts),
-                Some(_) => new <= receipts,
-            };
-            match self.dissent.take() {
-                _ if !dissents => {}
-                None => self.dissent = Some(began),
-                Some(first) => self.since = self.since.xor(Some(first)),
-            }
-        }
-        self.sample = Sample {
-            began: now,
-            ..Sample::default()
-        };
+        self.shortfall.tick(now, held);
     }
 }

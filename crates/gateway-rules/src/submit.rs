@@ -124,12 +124,15 @@ impl Submit {
                 continue;
             }
 
-            let is_out = (context.overload).is_out(by.owner.client, signed.transfer.slot());
+            let (client, slot) = (by.owner.client, signed.transfer.slot());
+            let is_out = context.overload.is_out(client, slot);
             if is_out {
-                (context.overload).turn_away(context.now, by.owner.client, signed.transfer.slot());
+                (context.overload).turn_away(context.now, client, slot, by.since);
             }
             let pooled = if index < room && !is_out {
-                self.pool.insert(context, by, *signed)
+                let turn = context.overload.turn(client, slot);
+                let since = turn.map_or(by.since, |turn| turn.min(by.since));
+                (self.pool).insert(context, Submitter { since, ..by }, *signed)
             } else {
                 self.pool
                     .join(context, by, signed)

@@ -153,11 +153,19 @@ pub mod overload {
     /// An overload or a backlog counts for as long after it was last seen, so that routes do not flap as a queue empties.
     pub const SAMPLE: Duration = Duration(1_000);
 
-    /// Whether so many `new` transfers are an overload, beside so many `receipts`. With less of an excess the queue grows slowly,
-    /// and everyone's short wait is better than a few wallets' endless one.
-    pub fn is_excess(new: usize, receipts: usize) -> bool {
-        new > receipts + receipts / 4
+    /// The network can carry what it did in the best of so many samples.
+    pub const BEST_OF: usize = 5;
+
+    /// Under a steady load, receipts match new transfers only roughly. So this many more than the `best` begin no shortfall.
+    pub fn slack(best: usize) -> usize {
+        best / 16
     }
+
+    /// A shorter shortfall is a burst. So a dip in what the network carries is an overload after seven seconds at the soonest.
+    pub const SHORTEST: Duration = Duration(3_000);
+
+    /// One that is turned away goes first once it has waited this long. After one more rest it is still well within P5's 30 s.
+    pub const STARVED_AFTER: Duration = Duration(15_000);
 
     /// A transfer that goes after this long still has its receipt within two seconds. It may wait half of that for its signature
     /// check. One that comes back is let in only while the wait is under a quarter.

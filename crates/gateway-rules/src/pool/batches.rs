@@ -161,7 +161,7 @@ fn is_turned_away(context: &mut Context, sender: &Sender, can_be_replaced: bool)
     if can_be_replaced && sender.is_stale(context) {
         for pooled in &sender.transfers {
             let slot = pooled.signed.transfer.slot();
-            context.overload.turn_away(context.now, pooled.client, slot);
+            (context.overload).turn_away(context.now, pooled.client, slot, sender.turn);
         }
         return true;
     }

@@ -343,6 +343,7 @@ impl Sender {
         let has_only_queued = |it: &Pooled| it.client == self.owner.client && !it.sendings.has_left;
         let stale = context.overload.stale(context.now, STALE_AFTER);
         stale.contains(&self.transfers[0].arrived)
+            && !context.overload.is_starved(context.now, self.turn)
             && self.settled_below == 0
             && self.contest.is_none()
             && self.transfers.iter().all(|it| has_only_queued(it))

@@ -229,6 +229,86 @@ fn a_burst_is_no_overload() {
     assert_eq!(payers.refused.len(), 0);
 }
 
+/// Z5500.
+#[test]
+fn a_dip_of_five_seconds_is_no_overload() {
+    for slower in [2, 5] {
+        let mut payers = Payers::new();
+        payers.offer(70, 2, |_| 1);
+        payers.world.cost_us *= slower;
+        payers.offer(70, 5, |_| 1);
+        payers.world.cost_us /= slower;
+        payers.offer(70, 4, |_| 1);
+        payers.offer(0, 3, |_| 1);
+        assert_eq!((payers.refused.len(), payers.unpaid.len()), (0, 0));
+    }
+}
+
+#[test]
+fn a_dip_that_lasts_is_one() {
+    let mut payers = Payers::new();
+    payers.offer(90, 2, |_| 1);
+    payers.world.cost_us *= 2;
+    payers.offer(90, 11, |_| 1);
+    payers.measure();
+    payers.offer(90, 4, |_| 1);
+    assert!(payers.timely(4) >= 45, "{}%", payers.timely(4));
+}
+
+/// Z5704. Nothing that it turned away could make a receipt timely.
+#[test]
+fn a_slow_drain_after_an_outage_is_no_overload() {
+    let mut payers = Payers::new();
+    set_links(&mut payers.world, 0..1, 0..2, false);
+    payers.offer(90, 8, |_| 1);
+    set_links(&mut payers.world, 0..1, 0..2, true);
+    payers.world.cost_us = payers.world.cost_us * 3 / 2;
+    payers.offer(90, 10, |_| 1);
+    assert_eq!(payers.refused.len(), 0);
+}
+
+/// Z3504.
+#[test]
+fn a_slight_overload_that_lasts_starves_nobody() {
+    let mut payers = Payers::new();
+    payers.offer(130, 33, |_| 1);
+    assert!(payers.timely(33) >= 70, "{}%", payers.timely(33));
+    let waiting = payers.unpaid.values().map(|it| payers.world.now - it.2);
+    let longest = waiting.fold(longest(&payers.waits), Millis::max);
+    assert!(longest <= 25_000, "{longest} ms");
+}
+
+/// Z3504.
+#[test]
+fn whoever_comes_back_after_an_overload_has_its_old_turn() {
+    let mut payers = Payers::new();
+    payers.offer(200, 5, |_| 1);
+    let (slot, signed) = (payers.unpaid.iter())
+        .find_map(|(slot, it)| payers.refused.get(slot).map(|_| (*slot, it.1)))
+        .unwrap();
+    payers.resting.clear();
+    payers.offer(0, 3, |_| 1);
+    payers.offer(600, 1, |_| 1);
+    payers.send(1, vec![signed]);
+    payers.offer(0, 2, |_| 1);
+    assert!(!payers.unpaid.contains_key(&slot));
+}
+
+/// Z5507. Wallets look for a spare gateway after 0.8 s, or after 0.4 s if their own is busy.
+#[test]
+fn a_gateway_whose_batches_are_late_invites_no_copies() {
+    let mut world = World::new(4, 100);
+    world.submit(0, 1, pay(&world, 0..1, 1));
+    world.run(2_000);
+    (0..2).for_each(|validator| world.stall(validator, 600));
+    world.submit(0, 1, pay(&world, 1..2, 1));
+    let is_busy = [200, 200, 300].map(|span| {
+        world.run(span);
+        world.gateways[0].is_busy()
+    });
+    assert_eq!(is_busy, [false, true, false]);
+}
+
 /// The attacker has a long line, and the victim's transfer before the victim sends it.
 #[test]
 fn an_attacker_cannot_have_anothers_transfer_turned_away_by_sending_it_first() {
