@@ -239,10 +239,21 @@ fn no_key_is_changed_while_the_others_could_not_pay_without_it() {
         .fails("only 2 of the validators that keep their keys");
 }
 
-/// Z6003. The founders' keys sign two receipts after the change: one for a slot that another transfer has, and one that settles.
+/// Z6003.
 #[tokio::test]
 async fn a_shop_counts_a_closed_committees_receipt_for_a_new_invoice_only_once_a_read_bears_it_out()
 {
+    check_closed_committees_receipts("invoices", |amount| json!({ "amount": amount })).await;
+}
+
+#[tokio::test]
+async fn it_does_the_same_for_a_deposit_link() {
+    check_closed_committees_receipts("deposit-links", |name| json!({ "customer": name })).await;
+}
+
+/// The founders' keys sign two receipts after the change: one for a slot that another transfer has, and one that settles.
+/// Each pays a new record of `kind`, whose `request` is made from its amount.
+async fn check_closed_committees_receipts(kind: &str, request: fn(String) -> Value) {
     let net = Net::start("--gateways 1");
     let (listen, bob) = (reserve_address(), net.address("bob"));
     change_key(&net, 1, 3, "", [0, 1, 2]);
@@ -264,9 +275,23 @@ async fn a_shop_counts_a_closed_committees_receipt_for_a_new_invoice_only_once_a
         let answer = request.bearer_auth(&config.api_key).send().await.unwrap();
         answer.json::<Value>().await.unwrap()
     };
-    let mut paths = Vec::new();
+    let until = Instant::now() + PATIENCE;
+    let health = format!("http://{listen}/health");
+    while kind != "invoices"
+        && !http
+            .get(&health)
+            .send()
+            .await
+            .unwrap()
+            .status()
+            .is_success()
+    {
+        assert!(Instant::now() < until, "the books are never compared");
+        sleep(Duration::from_millis(200)).await;
+    }
+    let mut ids = Vec::new();
     for (sequence, amount) in [(0, 900), (1, 500)] {
-        let invoice = call("invoices", Some(json!({ "amount": amount.to_string() }))).await;
+        let invoice = call(kind, Some(request(amount.to_string()))).await;
         let id = invoice["id"].as_str().unwrap();
         let transfer = Transfer {
             sender: alice,
@@ -290,13 +315,20 @@ async fn a_shop_counts_a_closed_committees_receipt_for_a_new_invoice_only_once_a
         };
         let answer = call("receipts", Some(json!(receipt))).await;
         assert_eq!(answer["code"], "catching_up", "{answer}");
-        paths.push(format!("invoices/{id}"));
+        ids.push(invoice["id"].clone());
     }
 
     let until = Instant::now() + PATIENCE;
-    while call(&paths[1], None).await["status"] != "paid" {
+    let record = async |id: &Value| {
+        let all = call(kind, None).await;
+        let mut all = all.as_array().into_iter().flatten();
+        all.find(|it| it["id"] == *id).cloned().unwrap_or_default()
+    };
+    let is_paid =
+        |it: Value| it["received"] == "500" && (kind != "invoices" || it["status"] == "paid");
+    while !is_paid(record(&ids[1]).await) {
         assert!(Instant::now() < until, "the true payment never counts");
         sleep(Duration::from_millis(200)).await;
     }
-    assert_eq!(call(&paths[0], None).await["received"], "0");
+    assert_eq!(record(&ids[0]).await["received"], "0");
 }

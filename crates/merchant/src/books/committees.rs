@@ -1,17 +1,23 @@
 //! Receipts of closed committees.
 //!
 //! Keys that have been retired may fall into any hands, and one of them beside `f` liars can complete a receipt for the loser of
-//! a slot. An invoice that was made after the shop had learnt of the change is hardly ever paid under the old keys. So **such a
+//! a slot. An invoice that was made after the shop had learnt of the change is hardly ever paid under the old keys. Nor is an
+//! older one, or a customer's deposit, once a read since the change has shown the books to lack nothing. So **such a
 //! receipt is set aside, until a read shows that the account was paid so much more than the books hold** (`../handed_in.rs`).
 
-use super::{Books, Write, lane_notes::note};
-use crate::{Error, Invoice};
-use lantern_protocol::{Bundle, Reference, Transfer, Verified};
-use std::collections::{HashMap, HashSet};
+use super::{Books, Write, lane_notes::note, payments::Tally};
+use crate::Error;
+use lantern_protocol::{Bundle, Transfer, Verified};
+use std::collections::HashSet;
 
 /// The mark for the first place in lists that was given while the committee with this `number` was known.
 fn known_since(number: u16) -> String {
     format!("committee {number} since")
+}
+
+/// The mark that the books have lacked nothing, at some time since the committee with this `number` was known.
+fn whole_under(number: u16) -> String {
+    format!("committee {number} whole")
 }
 
 /// The mark that a read has borne `transfer` out.
@@ -26,11 +32,10 @@ impl Books {
             return Ok(false);
         }
         let transfer = bundle.inclusions[0].transfer;
-        let found = self.find::<Invoice>(&[transfer.reference]).await?;
-        let invoices = found.into_iter().map(|it| (it.id, it)).collect();
         let mut write = self.write().await?;
+        let (new, tally) = write.sift(&[transfer]).await?;
         let waiting = write
-            .awaiting_reads(std::slice::from_ref(bundle), &[transfer].into(), &invoices)
+            .awaiting_reads(std::slice::from_ref(bundle), &new, &tally)
             .await?;
         write.rollback().await?;
         Ok(!waiting.is_empty())
@@ -53,26 +58,46 @@ impl Write<'_> {
         Ok(())
     }
 
-    /// Those of the `new` payments for `invoices` that `bundles` prove by a committee which had closed before.
+    /// Notes that a read has shown the books to lack nothing.
+    pub(super) async fn note_whole_under_committee(&mut self) -> Result<(), Error> {
+        match self.books.network.committee().number() {
+            0 => Ok(()),
+            number => self.raise(&whole_under(number), 1).await,
+        }
+    }
+
+    /// Those of the `new` payments, for the invoices and customers in `tally`, that `bundles` prove by a committee which had closed before.
     pub(super) async fn awaiting_reads(
         &mut self,
         bundles: &[Verified<Bundle>],
         new: &HashSet<Transfer>,
-        invoices: &HashMap<Reference, Invoice>,
+        tally: &Tally,
     ) -> Result<HashSet<Transfer>, Error> {
         let mut waiting = HashSet::new();
         for bundle in bundles {
             let numbers = self.books.network.committees().map(|it| it.number());
             let later = numbers.filter(|&it| it > bundle.certificate.header.committee);
-            let names = Vec::from_iter(later.map(known_since));
-            let Some(closed_at) = self.marks(names).await?.into_values().min() else {
+            let later = Vec::from_iter(later);
+            if later.is_empty() {
                 continue;
+            }
+            let names = |name: fn(u16) -> String| later.iter().copied().map(name).collect();
+            let closed_at = self.marks(names(known_since)).await?.into_values().min();
+            let was_whole = !self.marks(names(whole_under)).await?.is_empty();
+
+            let is_unexpected = |it: &Transfer| match tally.invoices.get(&it.reference) {
+                Some(invoice) => {
+                    was_whole || closed_at.is_some_and(|at| at <= invoice.position.into())
+                }
+                None => {
+                    let id = self.books.payment_ids.of(it.slot());
+                    was_whole
+                        && (tally.links.contains_key(&it.reference)
+                            || tally.returned.contains_key(&id))
+                }
             };
-            let is_newer = |it: &Invoice| u128::from(it.position) >= closed_at;
             let transfers = bundle.inclusions.iter().map(|it| it.transfer);
-            waiting.extend(transfers.filter(|it| {
-                new.contains(it) && invoices.get(&it.reference).is_some_and(is_newer)
-            }));
+            waiting.extend(transfers.filter(|it| new.contains(it) && is_unexpected(it)));
         }
         let passed = self.marks(waiting.iter().map(borne_out).collect()).await?;
         waiting.retain(|it| !passed.contains_key(&borne_out(it)));

@@ -351,7 +351,9 @@ impl Books {
         let counted_twice = counted_twice.max(proved_old);
         if is_valid && !comparison.is_blind() && comparison.missing() == 0 && !is_covering {
             next.whole_at = comparison.began;
+            write.note_whole_under_committee().await?;
         }
+        let totals = &mut write.totals;
         if counted_twice > totals.counted_twice && !has_gone_back {
             totals.counted_twice = counted_twice;
             write.entry.opening = Some(Opening::of(totals));
