@@ -2272,3 +2272,7 @@ A model that did not make the change judged it as strict, and slightly stricter 
 
 "Confirm an order's slot in one round" changed two lists of requests. In `alone.test.ts` (Z4621) and `prepared.test.ts`, an order now makes one `quiet` read where it made one `lane` read. Both still demand a quorum's proof after the tap, and no glance.
 The fake gateways of both SDKs answer quiet reads, and the Rust one counts one that gets a proof as a read. So their other tests, with their assertions unchanged, now take that path.
+## Founding again, shared rows and closed committees
+
+In "Refuse old ids after founding again, and doubt a shared row", two tests that were expected to fail now pass. `nor_are_the_rows_of_two_lists_…` keeps its case, and has three more. `a_shop_pays_no_old_key_again` took any refusal, and now demands `may_be_paid`, with the old books and without.
+In "Set aside a closed committee's receipt for any customer", `a_shop_counts_a_closed_committees_receipt_…` shares its body with a new test, and reads its invoices from the list. It demands the same, and the sum too. Nobody else has judged these.

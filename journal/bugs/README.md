@@ -1060,7 +1060,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [KN17](KN17-a-payout-took-31-seconds.md) | 3 | On an overloaded machine, a payout file took 30.9 s | Open |
 | [KN4](KN4-a-payout-is-paid-again-after-founding.md) | 1 | After founding again, a repeated payout pays every row again | Fixed for a folder that is kept |
 | [Z6006](Z6006-deposits-after-founding-again.md) | 1 | After founding again, new deposits are dropped, and held ones are freed | Fixed, but for a shop's holds |
-| [Z7121](Z7121-what-a-new-founding-still-forgets.md) | 1 | After founding again, a shop forgets its keys and holds, and so does a new folder | Open |
+| [Z7121](Z7121-what-a-new-founding-still-forgets.md) | 1 | After founding again, a shop forgets its keys and holds, and so does a new folder | Partly fixed |
 | [Z7000](Z7000-two-snapshots-clear-each-other.md) | 1 | Two resumed snapshots clear each other | Fixed |
 | [Z7090](Z7090-an-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot whose anchor is silent clears one that has none | Fixed |
 | [Z7091](Z7091-two-pauses-beside-f-dark.md) | 2 | With no anchors, two pauses beside `f` dark validators stop payments | Open |
@@ -1074,7 +1074,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7025](Z7025-a-power-cut-leaves-zeros-in-the-send-log.md) | 1 | A power cut leaves a hole in the send log, and a later restore undoes what was shown | Fixed |
 | [Z5213](Z5213-a-reference-is-paid-twice.md) | 1 | `lantern pay --reference`, repeated, pays twice | Fixed |
 | [Z5203](Z5203-two-ids-one-transfer.md) | 1 | Two ids are called paid for one transfer | Fixed |
-| [Z7140](Z7140-two-lists-meet-in-one-slot.md) | 1 | A row of an interrupted list can share a transfer with another id | Open |
+| [Z7140](Z7140-two-lists-meet-in-one-slot.md) | 1 | A row of an interrupted list can share a transfer with another id | Fixed |
 | [Z5202](Z5202-a-keyring-signs-into-a-frozen-slot.md) | 1 | A keyring signs into a frozen slot | Fixed |
 | [Z6008](Z6008-a-restored-keyring-does-not-look.md) | 1 | A restored keyring does not look for locks | Fixed |
 | [Z5219](Z5219-a-keyring-pays-what-was-cancelled.md) | 1 | A keyring pays an id that was just called cancelled | Fixed |

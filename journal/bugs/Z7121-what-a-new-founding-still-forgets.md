@@ -1,15 +1,35 @@
 # Z7121: After founding again, a shop forgets its keys and holds, and so does a new folder
 
-> 2027-01-10, `6b8a55a2`. Rank 1. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 1. **Partly fixed.**
 
 **Found by** a model, while it mended [KN4](KN4-a-payout-is-paid-again-after-founding.md).
 
-**How it showed.** A shop begins new books. A withdrawal that is repeated with its old `Idempotency-Key` is paid again, and money that the old books held is in the opening balance, where payouts can spend it. A wallet that is restored from its phrase, and the TypeScript SDK, pay an old id again. Only the first was run.
+**How it showed.** A shop begins new books. A withdrawal that is repeated with its old `Idempotency-Key` is paid again, and money that the old books held is in the opening balance, where payouts can spend it. A wallet that is restored from its phrase, and the TypeScript SDK, pay an old id again.
 
 **The cause.** Each keeps its records by network, and the new ledger has no history.
 
-**The fix.** None was tried, for lack of time. New books could take the old ones' payouts and holds. A restored wallet would need an indexer of the old network, or to be unsure of every id.
+**The fix.** On a network that was founded again, whoever has no record of the old one is unsure of everything, until it gets the record or its owner's word.
 
-**What it cost.** Nothing yet.
+- **A shop** takes no withdrawal or sweep, and spends none of its opening balance, until `[former]` names its old books. It looks each key up there, and refuses one that they have, in whatever state, since the founding may have undone it. What they withheld funds nothing until the operator lists it as `freed`. Books of an older version are migrated in a transaction that is rolled back.
+- **A Rust wallet or keyring** trusts its old outbox only if that signed every slot up to its last. One that was restored on the old network has others' transfers with no ids, which [KN4](KN4-a-payout-is-paid-again-after-founding.md)'s fix had missed. Any other folder needs a file that holds its owner's word.
+- **TypeScript** cannot find its old store, since the genesis has only 31 bits of the old id and a store lists no folders. It needs `onlyNewOrders()`.
+- A link that a shop has signed names the new network, and that shop is asked whether it is due. So a customer needs no word for it.
 
-**Its test** is in [`founded_again.rs`](../../crates/cli/tests/founded_again.rs), and is expected to fail.
+| Option, on paper | Why not |
+|---|---|
+| Copy old payouts and holds into the new books | They would be in statements, in a log and in totals that the new ledger contradicts |
+| Refuse to start with no `[former]` | Invoices and deposits are safe without it |
+| Only `--not-paid-before`, for each payment | No id shows its age, so programs would give it for ever, and lose their guard against a restore |
+| Be unsure for some weeks | An id may be repeated "however much later" |
+| Ask an indexer of the old network | No quorum is left to prove its history whole |
+| Spare an account that had no opening balance | The genesis has only a hash of those, and a read does not tell one from a payment |
+
+**What it cost.** Nothing on other networks. On such a one, every new folder is refused its first id once, even for a new account. A shop keeps its old database, and makes one query there for each request. Neither was timed.
+
+**Its tests** are in [`founded_again.rs`](../../crates/cli/tests/founded_again.rs), `merchant/src/books/former.rs` and `founded-again.test.ts`.
+
+## What is left
+
+Old records that are stale look whole: a backup of a folder or of the books, or a folder whose twin paid after it last did. Only the old ledger could show that, and it is gone. A deposit that the old books never saw is in the opening balance, unscreened.
+To ask every folder for the word would close this for wallets. But the answer would then be "create the file" for all, and those who kept their folders would learn nothing from it.
+`a_stale_folder_pays_no_old_id_again` is expected to fail.

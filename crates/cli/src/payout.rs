@@ -167,11 +167,12 @@ fn advise(error: Error) -> anyhow::Error {
 
 fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Result<()> {
     // A call-off frees a row's key, so the next run pays that row. One that another wallet beat keeps its key.
-    let (mut cancelled, mut beaten) = (Vec::new(), Vec::new());
+    let (mut cancelled, mut beaten, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
     for (sent, row) in sent.iter().zip(1u64..) {
         match (sent.fate, &sent.key) {
             (Fate::Beaten, None) => cancelled.push(row),
             (Fate::Beaten, Some(_)) => beaten.push(row),
+            (Fate::Settled, _) => unknown.push(row),
             _ => {}
         }
     }
@@ -186,6 +187,12 @@ fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Resu
         unpaid.push(format!(
             "rows {cancelled:?} were not paid, because they were cancelled. They are still part of this payout: \
              run this again to pay them"
+        ));
+    }
+    if !unpaid.is_empty() && !unknown.is_empty() {
+        unpaid.push(format!(
+            "rows {unknown:?} may not have been paid, since their slots may hold that wallet's payments. Ask their \
+             recipients"
         ));
     }
     ensure!(unpaid.is_empty(), unpaid.join(". Also, "));
@@ -210,8 +217,8 @@ fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Resu
     ensure!(
         unproved == 0,
         Incomplete(format!(
-            "the slots of {unproved} rows are settled, but their receipts are no longer kept. They were paid, \
-             unless another copy of this key used those slots: `lantern history` asks an indexer for them"
+            "the slots of {unproved} rows are settled, but their receipts are no longer kept, or may be another \
+             payment's. They were paid, unless another copy of this key used those slots: `lantern history` asks an indexer for them"
         ))
     );
     Ok(())

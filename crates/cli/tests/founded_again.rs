@@ -4,7 +4,7 @@ mod harness;
 
 use harness::{Net, PATIENCE, eventually, shop::Shop};
 use lantern_client::{Deposit, Error, KeyFile, Keyring, Payment, Phrase, Screened};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::fs;
 use tokio::time::timeout;
 
@@ -125,6 +125,13 @@ async fn a_keyring_keeps_its_holds_and_its_ids_and_names_each_deposit_once() {
     assert!(ring.release(held.transfer.slot()).await.unwrap());
     assert_eq!(first_deposits(&ring, 2).await[1], held);
     spend().await.unwrap();
+
+    // Z7121.
+    ring.close().await;
+    fs::remove_dir_all(net.path("keyring")).unwrap();
+    let restored = keyring(&net, &phrase).await;
+    let refusal = restored.pay(0, payment("fee", 1)).await.unwrap_err();
+    assert_eq!(refusal.code(), "unsure");
 }
 
 /// Starts Bob's shop, on new books.
@@ -160,27 +167,160 @@ fn a_shop_gives_no_new_payment_an_old_ones_id() {
     assert_ne!(first_id(&net.founded_again(), 700), old);
 }
 
-/// An open bug (Z7121).
-#[test]
-#[should_panic(expected = "new books take an old key for a new payout")]
-fn a_shop_pays_no_old_key_again() {
-    let is_paid = |net: &Net| {
-        let (shop, mut answer) = (shop(net), (0, String::new()));
-        let headers = format!("{}\r\nIdempotency-Key: one", shop.config.api_key);
-        let body = format!(
-            r#"{{"recipient": "{}", "amount": "5"}}"#,
-            net.address("alice")
+/// Asks for a withdrawal of `amount` to Alice, and returns the status that it comes to, or the code of its refusal.
+fn withdraw(net: &Net, shop: &Shop, key: &str, amount: u64) -> String {
+    let headers = format!("{}\r\nIdempotency-Key: {key}", shop.config.api_key);
+    let body = json!({ "recipient": net.address("alice"), "amount": amount.to_string() });
+    let mut outcome = String::new();
+    eventually("the payout is decided", || {
+        let (status, text) = shop.call(&headers, "POST /v1/payouts", &body.to_string());
+        let answer: Value = serde_json::from_str(&text).unwrap_or_default();
+        let field = if status == 200 { "status" } else { "code" };
+        outcome = answer[field].as_str().unwrap_or_default().into();
+        (400..500).contains(&status) || ["confirmed", "awaiting_funds"].contains(&&*outcome)
+    });
+    outcome
+}
+
+/// Stops `shop`, and starts it with `more` after its first settings.
+fn restarted(net: &Net, shop: Shop, more: &str) -> Shop {
+    drop(shop);
+    let path = net.path("merchant.toml");
+    let settings = fs::read_to_string(&path).unwrap();
+    let first = settings.split("\n#more\n").next().unwrap();
+    fs::write(path, format!("{first}\n#more\n{more}")).unwrap();
+    Shop::serve(net)
+}
+
+/// Founds the network again, and puts the shop's books in `old.db`.
+fn founded_again_beside(net: Net, shop: Shop) -> Net {
+    drop(shop);
+    for end in ["db", "db-wal"] {
+        _ = fs::rename(
+            net.path(&format!("merchant.{end}")),
+            net.path(&format!("old.{end}")),
         );
-        eventually("the payout is decided", || {
-            answer = shop.call(&headers, "POST /v1/payouts", &body);
-            (400..500).contains(&answer.0) || answer.1.contains(r#""status":"confirmed""#)
-        });
-        net.balance(net.address("alice")) > 100_000
-    };
+    }
+    net.founded_again()
+}
+
+/// Z7121.
+#[test]
+fn a_shop_pays_no_old_key_again() {
     let net = Net::start("");
-    assert!(is_paid(&net));
-    assert!(
-        !is_paid(&net.founded_again()),
-        "new books take an old key for a new payout"
+    let old = shop(&net);
+    assert_eq!(withdraw(&net, &old, "one", 5), "confirmed");
+    let payouts: Value = serde_json::from_str(&old.get("/v1/payouts?kind=withdrawal").1).unwrap();
+    let net = founded_again_beside(net, old);
+    let before = net.balance(net.address("alice"));
+
+    let mut new = shop(&net);
+    for key in ["one", "two"] {
+        assert_eq!(withdraw(&net, &new, key, 5), "may_be_paid");
+    }
+    new = restarted(&net, new, "[former]\nbooks = ['old.db']");
+    assert_eq!(withdraw(&net, &new, "one", 5), "may_be_paid");
+    assert_eq!(withdraw(&net, &new, "two", 7), "confirmed");
+    assert_eq!(net.balance(net.address("alice")), before + 7);
+    let (_, answer) = new.get(&format!(
+        "/v1/payouts/{}",
+        payouts[0]["id"].as_str().unwrap()
+    ));
+    assert!(answer.contains("may_be_paid"), "{answer}");
+
+    drop(new);
+    let settings = fs::read_to_string(net.path("merchant.toml")).unwrap();
+    for (wrong, why) in [
+        ("merchant.db", "founded again"),
+        ("absent.db", "no such file"),
+    ] {
+        fs::write(net.path("merchant.toml"), settings.replace("old.db", wrong)).unwrap();
+        net.run("merchant").fails(why);
+    }
+}
+
+/// Z7121. The screen never answers.
+#[test]
+fn a_shop_spends_nothing_that_its_old_books_withheld() {
+    let net = Net::start("");
+    let screen = format!(
+        "[screen]\nurl = 'http://{}'\nsecret = 'whsec_{}'",
+        harness::reserve_address(),
+        "A".repeat(32)
     );
+    let old = restarted(&net, shop(&net), &screen);
+    let mut link = Value::Null;
+    eventually("it gives a link", || {
+        let customer = r#"{"customer": "alice"}"#;
+        let (_, text) = old.call(&old.config.api_key, "POST /v1/deposit-links", customer);
+        link = serde_json::from_str::<Value>(&text).unwrap_or_default()["id"].clone();
+        link.is_string()
+    });
+    let (bob, link) = (net.address("bob"), link.as_str().unwrap());
+    net.run(&format!("pay {bob} 900 --reference {link}")).ok();
+    eventually("it waits", || old.get("/v1/payments").1.contains("waiting"));
+    let net = founded_again_beside(net, old);
+
+    let former = "[former]\nbooks = ['old.db']";
+    let mut new = restarted(&net, shop(&net), former);
+    let free = net.balance(bob) - 90_000;
+    assert_eq!(withdraw(&net, &new, "more", free + 1), "awaiting_funds");
+    assert_eq!(withdraw(&net, &new, "less", 500), "confirmed");
+
+    let freed = format!("{former}\nfreed = ['{}-0']", net.address("alice"));
+    new = restarted(&net, new, &freed);
+    eventually("the hold has ended", || {
+        withdraw(&net, &new, "more", free + 1) == "confirmed"
+    });
+}
+
+/// Z7121. The folder `copy` has paid on the old network too, and `restored` has not.
+#[test]
+fn a_folder_that_may_not_know_every_old_id_needs_its_owners_word() {
+    let net = Net::start("--indexer");
+    let alice = net.address("alice");
+    for folder in ["copy", "restored"] {
+        fs::create_dir(net.path(folder)).unwrap();
+        let key = |folder: &str| net.path(folder).join("key.json");
+        fs::copy(key("localnet/wallets/bob"), key(folder)).unwrap();
+    }
+    let pay = |net: &Net, folder: &str, rest: &str| {
+        net.run(&format!("pay {alice} --wallet {folder} {rest}"))
+    };
+    pay(&net, "localnet/wallets/bob", "5 --id rent").ok();
+    pay(&net, "copy", "1").ok();
+
+    let net = net.founded_again();
+    let before = net.balance(alice);
+    for folder in ["copy", "restored"] {
+        let refusal = pay(&net, folder, "5 --id rent").fails("founded again");
+        assert_eq!(refusal["code"], "unsure");
+    }
+    pay(&net, "restored", "0.01").ok();
+    pay(&net, "restored", "0.02 --id tea --not-paid-before").ok();
+    pay(&net, "restored", "5 --id rent").fails("founded again");
+    let word = format!("restored/only-new-ids-{}", net.network().id());
+    fs::write(net.path(&word), "").unwrap();
+    pay(&net, "restored", "0.04 --id cake").ok();
+    assert_eq!(net.balance(alice), before + 7);
+}
+
+/// What is left of Z7121.
+#[test]
+#[should_panic(expected = "a stale folder looks whole")]
+fn a_stale_folder_pays_no_old_id_again() {
+    let net = Net::start("");
+    let pay = format!("pay {} 5 --id", net.address("bob"));
+    net.run(&format!("{pay} first")).ok();
+    fs::create_dir(net.path("twin")).unwrap();
+    let key = net.path("localnet/wallets/alice/key.json");
+    fs::copy(key, net.path("twin/key.json")).unwrap();
+    net.run(&format!("{pay} rent --wallet twin --not-paid-before"))
+        .ok();
+
+    let net = net.founded_again();
+    let before = net.balance(net.address("bob"));
+    net.run(&format!("{pay} rent"));
+    let after = net.balance(net.address("bob"));
+    assert_eq!(after, before, "a stale folder looks whole");
 }

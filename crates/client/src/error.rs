@@ -119,6 +119,16 @@ pub enum Error {
     )]
     MayBeHeld(u64),
     #[error(
+        "the transfer with sequence {0} has gone through, but another copy of this key may have signed the same for a \
+         payment of its own. Ask the recipient. If this one is still owed, pay it under a new id"
+    )]
+    MayBeShared(u64),
+    #[error(
+        "the network was founded again, and this folder may not know every id that was paid before. Nothing new was \
+         signed. If none of those will be repeated here, create an empty file {0}"
+    )]
+    PastUnknown(PathBuf),
+    #[error(
         "this folder signed {count} of these payments, from {first:?} to {last:?}, before the network was founded again. \
          The opening balances have each of those whose receipt was gathered. Nothing new was signed"
     )]
@@ -342,6 +352,7 @@ impl Error {
                 | ReceiptExpired
                 | Beaten(_)
                 | Void(_)
+                | MayBeShared(_)
                 | Midway { .. }
         )
     }
@@ -369,6 +380,8 @@ impl Error {
             Self::Unanswered(_) | Self::NoHistory(_) | Self::Overtaken => "unanswered",
             Self::UnknownTransfers(_)
             | Self::MayBeHeld(_)
+            | Self::MayBeShared(_)
+            | Self::PastUnknown(_)
             | Self::PaidApart(_)
             | Self::MayBeRetyped(_)
             | Self::MayBeRenamed(_)

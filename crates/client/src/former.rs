@@ -2,6 +2,7 @@
 //!
 //! The new opening balances have the old payments in them, but the new ledger has no trace of those. So only the old outbox
 //! knows their ids. It cannot know which payments the founding undid, so the answer is "unsure", and never "paid".
+//! A folder that has no old outbox, or one that shows another copy of the key, is unsure of every id until its owner gives their word.
 
 use crate::{
     Error,
@@ -17,6 +18,19 @@ use std::{
 
 /// Each column of keys that any version of a wallet's or a keyring's outbox has.
 const KEYS: [(&str, &str); 3] = [("sent", "key"), ("sent", "winner_key"), ("orders", "key")];
+
+/// How the name of a wallet's outbox begins and ends, and a keyring's. With each, what gives every row's account and sequence,
+/// in order, and whether that folder signed what took the slot.
+const OUTBOXES: [([&str; 2], &str); 2] = [
+    (
+        ["outbox-", ".sqlite"],
+        "SELECT 0, sequence, NOT signed_elsewhere AND fate != 'beaten' FROM sent ORDER BY 2",
+    ),
+    (
+        ["keyring-", "-outbox.sqlite"],
+        "SELECT account, sequence, reference ISNULL FROM sent ORDER BY 1, 2",
+    ),
+];
 
 /// The files in `folder` whose names have another network's id between `start` and `end`.
 pub fn files(
@@ -68,7 +82,7 @@ pub async fn check_unpaid<'a>(
         let mut is_signed = vec![false; keys.len()];
         let is_typed =
             chooser == Chooser::Person || keys.iter().any(|it| begun_payout(it).is_some());
-        for name in [["outbox-", ".sqlite"], ["keyring-", "-outbox.sqlite"]] {
+        for (name, _) in OUTBOXES {
             for (_, path) in files(&folder, &network, name)? {
                 mark_signed(&open(&path)?, &keys, is_typed, &mut is_signed)?;
             }
@@ -84,6 +98,41 @@ pub async fn check_unpaid<'a>(
         }
     };
     (tokio::task::spawn_blocking(check).await).expect("a query does not panic")
+}
+
+/// Fails if `network` was founded again, and another folder may have paid an id before that which `folder` does not know.
+pub async fn check_knows_past(folder: &Path, network: &Network) -> Result<(), Error> {
+    // It says that an id which no old outbox here has is new.
+    let word = || folder.join(format!("only-new-ids-{}", network.id()));
+    if !network.genesis().is_founded_again() || word().exists() {
+        return Ok(());
+    }
+    let (word, folder, network) = (word(), folder.to_owned(), network.clone());
+    let check = move || {
+        for (name, select) in OUTBOXES {
+            for (id, path) in files(&folder, &network, name)? {
+                if network.genesis().follows(&id) && is_whole(&open(&path)?, select)? {
+                    return fs::write(&word, "").map_err(|error| Error::File(word, error));
+                }
+            }
+        }
+        Err(Error::PastUnknown(word))
+    };
+    (tokio::task::spawn_blocking(check).await).expect("a query does not panic")
+}
+
+/// Whether an outbox has signed anything, and every transfer up to its last, in one lane. `select` is from [`OUTBOXES`].
+fn is_whole(db: &Connection, select: &str) -> rusqlite::Result<bool> {
+    let mut select = db.prepare(select)?;
+    let (mut rows, mut last) = (select.query([])?, None);
+    while let Some(row) = rows.next()? {
+        let (account, sequence, is_own): (u32, u64, bool) = row.try_into()?;
+        if !is_own || !(sequence == 0 || last == Some((account, sequence - 1))) {
+            return Ok(false);
+        }
+        last = Some((account, sequence));
+    }
+    Ok(last.is_some())
 }
 
 fn mark_signed(

@@ -115,6 +115,11 @@ impl Merchant {
 
         // Anyone can pay with any reference, so that puts nothing in doubt but this one id.
         let reference = id.parse::<Reference>().ok();
+        if let Some(id) = reference.filter(|_| R::IS_PAYOUT)
+            && let Some(refusal) = books.past.refusals(&[id]).await?.remove(0)
+        {
+            return Ok(refusal);
+        }
         let mut is_paid = false;
         if let Some(id) = reference.filter(|&id| R::IS_INVOICE && id != Reference::default()) {
             let clause = "WHERE invoice IS NULL AND reference = $1 LIMIT 1";

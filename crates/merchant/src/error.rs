@@ -100,6 +100,17 @@ pub enum Error {
     /// The discovered payout with this id looks like the one that was asked about.
     #[error("Payout {0} looks the same, and may have paid this one before a restore.")]
     MayBePaid(lantern_protocol::Reference),
+    /// The books from before the network was founded again have a payout with this id.
+    #[error(
+        "Payout {0} was asked for before the network was founded again. The former books say how far it got."
+    )]
+    AskedBeforeFounding(lantern_protocol::Reference),
+    /// The network was founded again, and the settings name no former books.
+    #[error(
+        "The network was founded again, so any key may have been paid before. Name the shop's old database in \
+         merchant.toml, as `books = [\"…\"]` under `[former]`, and restart. If it had none, set `books = []`."
+    )]
+    PastUnknown,
     /// The route exists, with another method.
     #[error("This route does not take that method.")]
     WrongMethod,
@@ -177,6 +188,16 @@ impl Error {
                 409,
                 "may_be_paid",
                 "Give no money back. Check your own books, and have a second key resolve it.",
+            ),
+            Self::AskedBeforeFounding(_) => (
+                409,
+                "may_be_paid",
+                "Give no money back. Ask the recipient, and if it is still owed, use a new key.",
+            ),
+            Self::PastUnknown => (
+                409,
+                "may_be_paid",
+                "Give no money back. Send it again once the settings are mended.",
             ),
             Self::Unfinished => (408, "unfinished", "Send the same request again."),
             Self::KeyReused => (

@@ -55,7 +55,7 @@ mod witness;
 mod write_queue;
 
 pub use books::refund_id;
-pub use config::{Cold, Config, Credited, Limits};
+pub use config::{Cold, Config, Credited, Former, Limits};
 pub use endpoint::Endpoint;
 pub use error::Error;
 pub use http::openapi_json;

@@ -60,14 +60,18 @@ impl Merchant {
     ) -> Result<Vec<Result<Payout, Error>>, Error> {
         caller.needs(&[Scope::Payouts])?;
         self.wallet()?;
-        let place = |request: Result<Payout, Error>| async move {
+        let ids = Vec::from_iter(requests.iter().map(|it| it.id));
+        let refusals = self.books.past.refusals(&ids).await?;
+        let place = |(request, refusal): (Result<Payout, Error>, Option<Error>)| async move {
+            refusal.map_or(Ok(()), Err)?;
             let request = Payout {
                 requested_by: Some(caller.name().into()),
                 ..request?
             };
             patiently(|| self.payout_writes.place(request.clone())).await
         };
-        Ok(join_all(self.vet(requests).await?.into_iter().map(place)).await)
+        let requests = self.vet(requests).await?.into_iter().zip(refusals);
+        Ok(join_all(requests.map(place)).await)
     }
 
     /// Asks for some of a payment to be returned, or all that is left of it.

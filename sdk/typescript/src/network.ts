@@ -115,6 +115,11 @@ export class Network {
     return this.#open.protocol >= THAWS;
   }
 
+  /** Whether it takes the place of another network. Its accounts then have a past, of which its ledger has no trace. */
+  get isFoundedAgain(): boolean {
+    return this.genesis.epoch >= LINEUPS * 2 ** 32 && this.genesis.epoch % 2 === 1;
+  }
+
   /** The number of the newest roster that is known to be open. The genesis is roster 0. */
   get roster(): number {
     return this.#open.number;

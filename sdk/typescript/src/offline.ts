@@ -9,7 +9,7 @@ import { LanternError } from "./errors.ts";
 import { firstOf, laneOf } from "./lane.ts";
 import type { Network } from "./network.ts";
 import type { Outbox, Store } from "./outbox.ts";
-import { MAY_BE_HELD, Payments } from "./paid.ts";
+import { MAY_BE_HELD, MAY_PREDATE, mayPredate, Payments } from "./paid.ts";
 import type { Balance } from "./read.ts";
 import type { Statement } from "./statement.ts";
 import { isSame, type Transfer } from "./transfer.ts";
@@ -35,6 +35,7 @@ interface Kept {
 type Order = Omit<Transfer, "sequence">;
 
 export class Offline {
+  readonly #network: Network;
   readonly #reserve: bigint;
   readonly #store: Store;
   readonly #folder: string;
@@ -51,6 +52,7 @@ export class Offline {
     statement: Statement,
     view: View,
   ) {
+    this.#network = network;
     this.#reserve = BigInt(network.genesis.parameters.reserve);
     this.#store = store;
     this.#folder = `${network.id}/${account}/reads`;
@@ -75,7 +77,7 @@ export class Offline {
       if (earlier) return this.#handOver(earlier, shop);
       if (Date.now() >= expires * 1000) throw new LanternError("expired");
 
-      const books = await this.#books(order);
+      const books = await this.#books(order, shop);
       const step = turn(order, books, notPaidBefore);
       if (step === "made") continue;
       if (step !== "sign") throw refusalAt(step);
@@ -104,7 +106,7 @@ export class Offline {
   }
 
   /** What the last read that was kept, and the receipts since, show. */
-  async #books(order: Order): Promise<Books> {
+  async #books(order: Order, shop?: Shop): Promise<Books> {
     const latest = (await this.#store.list(this.#folder)).sort().at(-1);
     if (!latest) throw new LanternError("unreachable", { message: UNREAD });
     const kept = (await this.#store.read(this.#folder, latest)) as Kept;
@@ -125,6 +127,7 @@ export class Offline {
       isTaken: [...signed.map(({ sequence }) => sequence), ...receipts.keys()].some((it) => it >= next),
       isWhole: closed.length >= laneOf(next) && [...closed, next].every(hasAllBefore),
       mayHide: kept.holds,
+      mayPredate: await mayPredate(this.#network, this.#outbox, shop),
       isCalledOff: false,
       // There is nobody to ask. A read is kept only once its contest has been seen to.
       isUndecided: false,
@@ -138,6 +141,7 @@ export class Offline {
 function refusalAt(step: Turn): LanternError {
   if (step === "unfunded") return new LanternError("insufficient_funds");
   if (step === "may_be_held") return new LanternError("unsure", { message: MAY_BE_HELD });
+  if (step === "may_predate") return new LanternError("unsure", { message: MAY_PREDATE });
   return step === "recall"
     ? new LanternError("unsure")
     : new LanternError("blocked", { message: ONE_AT_A_TIME });

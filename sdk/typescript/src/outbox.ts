@@ -98,6 +98,8 @@ export class Outbox {
   readonly #handed: Folder<true>;
   /** The claims that their closed lane can never pay, by sequence. */
   readonly #void: Folder<true>;
+  /** What the account's owner has vouched for. */
+  readonly #words: Folder<true>;
 
   constructor(store: Store, network: string, account: string) {
     const folder = <T>(name: string) => new Folder<T>(store, `${network}/${account}/${name}`);
@@ -113,6 +115,16 @@ export class Outbox {
     this.#unwanted = folder("unwanted");
     this.#handed = folder("handed");
     this.#void = folder("void");
+    this.#words = folder("words");
+  }
+
+  /** Notes the owner's word that no order from before the network was founded again will be repeated. */
+  async noteOnlyNewOrders(): Promise<void> {
+    await this.#words.create("only-new-orders", true);
+  }
+
+  async hasOnlyNewOrders(): Promise<boolean> {
+    return (await this.#words.read("only-new-orders")) === true;
   }
 
   /** Whether `transfer` got its slot. */

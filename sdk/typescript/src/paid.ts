@@ -5,15 +5,25 @@
 
 import type { Client } from "./client.ts";
 import { LanternError } from "./errors.ts";
+import type { Network } from "./network.ts";
 import type { Outbox } from "./outbox.ts";
 import { Known } from "./rules.ts";
 import type { Statement } from "./statement.ts";
 import { NO_REFERENCE, referenceOf, type Transfer } from "./transfer.ts";
 import type { Sent, View } from "./view.ts";
+import type { Shop } from "./wanted.ts";
 
 export const MAY_BE_HELD =
   "If another copy of this wallet was asked to pay this, that payment may still go through, from money that is held. " +
   "Nothing new was paid. Pay it only if no other copy was.";
+
+export const MAY_PREDATE =
+  "The network was founded again, and this wallet cannot tell whether this was paid before that. Nothing new was paid. " +
+  "Check with the recipient.";
+
+/** Whether an order may be from an earlier network. A `shop` that signed its link for this one says itself if that is due. */
+export const mayPredate = async (network: Network, outbox: Outbox, shop?: Shop): Promise<boolean> =>
+  network.isFoundedAgain && !shop && !(await outbox.hasOnlyNewOrders());
 
 const MAY_BE_PAID =
   "This transfer can never be paid, but the wallet cannot tell whether another pays the same order. " +

@@ -24,6 +24,8 @@ export interface Books {
   isWhole: boolean;
   /** Whether a closed lane can afford the payment. */
   mayHide: boolean;
+  /** Whether it may have been paid before the network was founded again. */
+  mayPredate?: boolean;
   /** Whether this store made the last payment, so that nothing suggests another copy of the key. */
   isAlone: boolean;
   /** Whether this is a move, and a thief takes each slot sooner than a look could end. */
@@ -45,7 +47,16 @@ export interface Books {
  * The others are refusals.
  */
 export type Turn =
-  "made" | "finish" | "recall" | "called_off" | "may_be_held" | "unfunded" | "look" | "mark" | "sign";
+  | "made"
+  | "finish"
+  | "recall"
+  | "called_off"
+  | "may_be_held"
+  | "may_predate"
+  | "unfunded"
+  | "look"
+  | "mark"
+  | "sign";
 
 /** What to do next about `asked`. `hasWord` if the user has checked that no other copy paid it. */
 export function turn(asked: Asked, books: Books, hasWord = false): Turn {
@@ -55,6 +66,7 @@ export function turn(asked: Asked, books: Books, hasWord = false): Turn {
   if (mustBeSure && !books.isWhole) return "recall";
   if (books.isCalledOff) return "called_off";
   if (mustBeSure && books.mayHide) return "may_be_held";
+  if (mustBeSure && books.mayPredate) return "may_predate";
   if (BigInt(asked.amount) > books.spare) return "unfunded";
   // A third rival for a contested slot would be held with the other two.
   const mayHaveRival = books.isUndecided || !(books.isAlone || books.isRacing);

@@ -2,7 +2,7 @@
 //! A deposit with no key is a new payment each time, so its marker is random. One marker serves a run of a list.
 
 use super::{
-    Fate, Payment, Wallet,
+    Fate, Payment, Sent, Wallet,
     outbox::{
         Transaction,
         lock::{Lock, PAUSE},
@@ -13,8 +13,8 @@ use super::{
     sync::Synced,
 };
 use crate::Error;
-use lantern_protocol::{SignedTransfer, Transfer, entropy};
-use lantern_wallet_rules::{is_marker, marker, order_of};
+use lantern_protocol::{MAX_RUN, SignedTransfer, Transfer, entropy};
+use lantern_wallet_rules::{Asked, has_nonce, is_marker, marker, marker_of_run, order_of, reach};
 use std::{path::PathBuf, slice, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -78,9 +78,11 @@ impl Wallet {
         loop {
             let (vetted, asked) = (vet().await?, payments.to_vec());
             let new = self.transact(move |books| unsigned(&books, &asked));
-            let Some(marker) = self.marker_of(&new.await?) else {
+            let new = new.await?;
+            let Some(marker) = self.marker_of(&new) else {
                 return Ok(vetted);
             };
+            let marker = marker_of_run(marker, new.len());
             let synced = match vetted.or(self.recent().await?) {
                 Some(synced) => synced,
                 None => self.sync_before_signing().await?,
@@ -154,7 +156,7 @@ impl Wallet {
 
 /// What the account's last slot holds.
 enum Last {
-    /// The marker of the payments, or one of them that is no order.
+    /// The marker of the payments. Or one of them that is no order, after a marker that reaches the rest.
     Theirs,
     PendingMarker(Transfer),
     Other,
@@ -174,10 +176,62 @@ fn last_slot(
         let pending = pending.map(|it| it.signed.transfer).filter(is_marker);
         return Ok(pending.map_or(Last::Other, Last::PendingMarker));
     };
-    let mut is_theirs = certified == Transfer { sequence, ..marker };
+    if certified == (Transfer { sequence, ..marker }) {
+        return Ok(Last::Theirs);
+    }
+    let mut is_theirs = false;
     for payment in payments {
         is_theirs |= payment.key.as_deref().and_then(order_of).is_none()
             && lookup(books, payment)?.is_some_and(|it| it.signed.transfer == certified);
     }
-    Ok(if is_theirs { Last::Theirs } else { Last::Other })
+    if !is_theirs {
+        return Ok(Last::Other);
+    }
+    let last = sequence + unsigned(books, payments)?.len() as u64;
+    let earlier = books.live_from(next.saturating_sub(MAX_RUN as u64))?;
+    let is_reached = (earlier.iter()).any(|it| is_marker(it) && reach(it).contains(&last));
+    Ok(if is_reached {
+        Last::Theirs
+    } else {
+        Last::Other
+    })
+}
+
+/// Calls those of `rows` only [settled](Fate::Settled) whose transfers another copy may have signed too, for other payments.
+/// Its marker has beaten an earlier row, and reaches them.
+pub(super) fn doubt_the_shared(books: &Transaction<'_>, rows: &mut [Sent]) -> Result<(), Error> {
+    let slots = rows.iter().map(|it| it.signed.transfer.sequence);
+    let Some((first, last)) = slots.clone().min().zip(slots.max()) else {
+        return Ok(());
+    };
+    let mut theirs = books.winners(first.saturating_sub(MAX_RUN as u64)..last)?;
+    theirs.retain(is_marker);
+    let Some(first) = theirs.iter().map(|it| it.sequence).min() else {
+        return Ok(());
+    };
+    let mut ours = Vec::new();
+    for marker in books.live_from(first)?.into_iter().filter(is_marker) {
+        ours.extend(books.is_own(marker.sequence)?.then_some(marker.sequence));
+    }
+
+    for row in rows.iter_mut().filter(|it| it.fate == Fate::Confirmed) {
+        let (transfer, key) = (row.signed.transfer, row.key.as_deref());
+        let asked = Asked {
+            transfer,
+            key,
+            is_rest: false,
+        };
+        let has_slot = |marker: &Transfer| {
+            let between = marker.sequence..=transfer.sequence;
+            reach(marker).contains(&transfer.sequence)
+                && !ours.iter().any(|it| between.contains(it))
+        };
+        if theirs.iter().any(has_slot)
+            && !(asked.is_told_by_its_bytes() || has_nonce(&transfer))
+            && books.is_own(transfer.sequence)?
+        {
+            row.fate = Fate::Settled;
+        }
+    }
+    Ok(())
 }

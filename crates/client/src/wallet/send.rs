@@ -3,6 +3,7 @@
 
 use super::{
     Fate, Payment, SHORT, Sent, Wallet,
+    marker::doubt_the_shared,
     outbox::bundle,
     pending::{held, unfinished},
     sync::Synced,
@@ -66,8 +67,15 @@ impl Wallet {
             self.clear_way(Wish::default()).await.map_err(unfinished)?;
         }
         self.send_through(transfer.sequence).await?;
-        self.check_fate(&transfer, self.fate(transfer.sequence).await?)?;
-        match self.receipt(transfer.sequence).await? {
+        let found = self.transact(move |books| {
+            let mut row = books.by_sequence(transfer.sequence)?;
+            doubt_the_shared(&books, row.as_mut_slice())?;
+            Ok((row.map(|it| it.fate), books.receipt(transfer.sequence)?))
+        });
+        let (fate, receipt) = found.await?;
+        self.check_fate(&transfer, fate)?;
+        match receipt {
+            Some(_) if fate == Some(Fate::Settled) => Err(Error::MayBeShared(transfer.sequence)),
             Some(receipt) if *receipt.transfer() == transfer => {
                 Ok(self.client.verify(receipt).await?)
             }
@@ -234,6 +242,7 @@ impl Wallet {
                     named => named,
                 });
             }
+            doubt_the_shared(&books, &mut rows)?;
             Ok(rows)
         });
         let rows = rows.await?;

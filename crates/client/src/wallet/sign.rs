@@ -114,8 +114,13 @@ impl Wallet {
 
         if !self.not_paid_before {
             let keys = new.iter().filter_map(|payment| payment.key.as_ref());
-            former::check_unpaid(&self.folder, self.client.network(), keys, Chooser::Program)
-                .await?;
+            let network = self.client.network();
+            former::check_unpaid(&self.folder, network, keys.clone(), Chooser::Program).await?;
+            // A shop that has signed a link for this network says itself whether that is still due.
+            let link = self.till.as_ref().and_then(AtTill::shops_order_key);
+            if keys.clone().any(|key| Some(key) != link.as_ref()) {
+                former::check_knows_past(&self.folder, network).await?;
+            }
         }
 
         let checked = synced.as_ref().map(|synced| synced.settled);

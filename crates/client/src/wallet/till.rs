@@ -61,6 +61,11 @@ impl AtTill {
         self.link.as_ref()?.order_key()
     }
 
+    /// The same, if a shop has signed its link.
+    pub fn shops_order_key(&self) -> Option<String> {
+        self.link.as_ref()?.shop.as_ref().and(self.order_key())
+    }
+
     pub fn set_wanted_at(&self, time: Option<Instant>) {
         *self.wanted_at.lock().expect("no holder panics") = time;
     }

@@ -69,10 +69,51 @@ async fn two_ids_are_never_called_paid_for_one_transfer() {
 
 /// Bug Z7140. The rows of a run are signed together, and February's marker takes the slot of only one.
 #[tokio::test]
-#[should_panic(expected = "one transfer is called two payments")]
 async fn nor_are_the_rows_of_two_lists_that_meet_in_one_slot() {
-    let january = rows("january", &[100, 101, 102], billed);
-    check_none_shared(2, &january, &rows("february", &[102], billed)).await;
+    let cases: [(&[u64], &[u64]); 4] = [
+        (&[100, 101, 102], &[102]),
+        (&[100, 101, 102, 103], &[7, 103]),
+        (&[100; 5], &[100; 2]),
+        (&[100; 4], &[100; 6]),
+    ];
+    for (january, february) in cases {
+        let january = rows("january", january, billed);
+        check_none_shared(2, &january, &rows("february", february, billed)).await;
+    }
+}
+
+/// Pays each of `february` in turn, while January has paid only its first row. Returns the fates of January's rows.
+async fn fates_beside(february: &[&[u64]]) -> Vec<Fate> {
+    let scene = Scene::new();
+    let (laptop, (phone, _folder)) = (scene.open(&[Honest]).await, scene.restore().await);
+    let january = rows("january", &[100, 101, 102, 103, 104, 105, 106], billed);
+    interrupt(&scene, 2, pay(&laptop, &january)).await;
+    end_outage(&scene);
+    for amounts in february {
+        let (phone, list) = (phone.not_paid_before(), rows("february", amounts, billed));
+        phone.in_order().pay_all(&list, drop).await.unwrap();
+    }
+
+    let laptop = scene.open(&[Honest]).await;
+    let sent = laptop.in_order().pay_all(&january, drop).await.unwrap();
+    for (row, sent) in january.iter().zip(&sent) {
+        let found = laptop.find(row.key.as_ref().unwrap()).await.unwrap();
+        assert_eq!(found.as_ref(), Some(sent));
+        let is_paid = laptop.pay(row.clone()).await.is_ok();
+        assert_eq!(is_paid, sent.fate == Fate::Confirmed);
+    }
+    sent.iter().map(|it| it.fate).collect()
+}
+
+#[tokio::test]
+async fn only_the_rows_that_another_marker_reaches_are_in_doubt() {
+    use Fate::{Beaten as B, Confirmed as C, Settled as S};
+    assert_eq!(fates_beside(&[&[7]]).await, [C, B, B, C, C, C, C]);
+    assert_eq!(fates_beside(&[&[102]]).await, [C, B, S, C, C, C, C]);
+    assert_eq!(fates_beside(&[&[7, 103]]).await, [C, B, B, S, C, C, C]);
+    // A list that has grown goes beyond its marker's reach, and so pays another.
+    let grown = fates_beside(&[&[7, 8], &[7, 8, 105]]).await;
+    assert_eq!(grown, [C, B, B, B, B, S, C]);
 }
 
 #[tokio::test]

@@ -32,6 +32,10 @@ const RETURNED: &str = "returned ";
 /// The time of a credit that has no lines of its own in statements. The marks from then hold this.
 const UNDATED: Millis = 1;
 
+/// Picks the deposits that wait or are held.
+pub(super) const WITHHELD: &str =
+    "WHERE deposit_status <> 'allowed' AND deposit_status IN ('waiting', 'held')";
+
 const MARKS: [&str; 4] = [HELD, CLAIMED, RETURNED, DISMISSED];
 
 /// The marks of some deposits, by name.
@@ -62,8 +66,7 @@ impl Decisions {
 
 /// What migrated books withhold. Those of their deposits become `refunded` whose refunds they know only as discovered.
 pub(super) async fn recount(db: &mut AnyConnection, account: Address) -> Result<u128, Error> {
-    let clause = "WHERE deposit_status <> 'allowed' AND deposit_status IN ('waiting', 'held')";
-    let deposits: Vec<Payment> = sql::select(db, clause, &[]).await?;
+    let deposits: Vec<Payment> = sql::select(db, WITHHELD, &[]).await?;
     let senders = Vec::from_iter(deposits.iter().map(|it| it.sender));
     let forgotten = Forgotten::read(db, account, &senders).await?;
     let is_refunded = |it: &Payment| forgotten.completes_refund_of(it);

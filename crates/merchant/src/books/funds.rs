@@ -55,7 +55,7 @@ impl PayoutWrite<'_> {
             false => totals.explained().max(network.credited),
         };
         // The books may have deposits that came after the read.
-        let cleared = known.saturating_sub(totals.withheld);
+        let cleared = known.saturating_sub(totals.withheld + self.inner.books.past.withheld);
         Funds {
             all,
             free: all.saturating_sub(network.credited.saturating_sub(cleared)),
