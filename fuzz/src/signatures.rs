@@ -1,7 +1,7 @@
 //! Our verifier's kernel gives the verdicts of two libraries that share no code with it or with each other.
 //!
 //! A script puts awkward signatures among honest ones. Each library judges each of them alone. The kernel has no guard here, so
-//! nothing can hide a wrong refusal. Without AVX-512 IFMA only the libraries are compared.
+//! nothing can hide a wrong refusal. Each kernel that the processor can run is compared.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt as _};
@@ -183,7 +183,7 @@ fn change(all: &mut [(Signed, bool)], at: usize) -> &mut Signed {
     &mut all[at].0
 }
 
-/// The kernel agrees on the whole batch, on its valid signatures together, and on each changed one alone and among those. So do its tables.
+/// Each kernel agrees on the whole batch, on its valid signatures together, and on each changed one alone and among those. So do its tables.
 pub fn signatures(bytes: &[u8]) {
     let mut all = vec![(HONEST[0].clone(), true)];
     crate::script(bytes).for_each(|step| play(&mut all, step));
@@ -191,11 +191,12 @@ pub fn signatures(bytes: &[u8]) {
         .iter()
         .map(|(it, is_honest)| (it.claim(), *is_honest || it.is_valid()));
     let judged: Vec<_> = judged.collect();
-    let Some(kernel) = Kernel::detect() else {
-        return;
-    };
-
     let random = &mut StdRng::from_seed(Sha256::digest(bytes).into());
+    let changed = Vec::from_iter((0..all.len()).filter(|&at| !all[at].1));
+    Kernel::all().for_each(|kernel| agrees(kernel, &judged, &changed, random));
+}
+
+fn agrees(kernel: Kernel, judged: &[(Claim<'_>, bool)], changed: &[usize], random: &mut StdRng) {
     let whole = Vec::from_iter(judged.iter().map(|it| it.0));
     let valid = Vec::from_iter(judged.iter().filter(|it| it.1).map(|it| it.0));
     assert_eq!(kernel.holds(&whole, random), valid.len() == whole.len());
@@ -203,7 +204,8 @@ pub fn signatures(bytes: &[u8]) {
     let tables = Tables::default();
     let few = &valid[valid.len().saturating_sub(Tables::WORTH_IT_UP_TO + 1)..];
     assert!(kernel.holds_by_tables(few, &tables));
-    for (at, &(claim, is_valid)) in judged.iter().enumerate().filter(|(at, _)| !all[*at].1) {
+    for &at in changed {
+        let (claim, is_valid) = judged[at];
         assert_eq!(kernel.holds(&[claim], random), is_valid, "{claim:?}");
         let mut among = few.to_vec();
         among.insert(at % (few.len() + 1), claim);

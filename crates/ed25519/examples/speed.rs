@@ -1,7 +1,7 @@
-//! Times the kernel beside `ed25519-zebra`, in turns: `cargo run --release -p lantern-ed25519 --example speed`.
+//! Times each kernel beside `ed25519-zebra`, in turns: `cargo run --release -p lantern-ed25519 --example speed`.
 
 use ed25519_zebra::{Signature, SigningKey, VerificationKeyBytes, batch};
-use lantern_ed25519::{Claim, Tables};
+use lantern_ed25519::{Claim, Kernel, Tables};
 use std::time::Instant;
 
 type Check<'a> = dyn Fn(&[Claim<'_>]) -> bool + 'a;
@@ -15,10 +15,6 @@ fn library(claims: &[Claim<'_>]) -> bool {
         batch.queue((key, Signature::from_bytes(claim.signature), &signed));
     }
     batch.verify(rand::rng()).is_ok()
-}
-
-fn kernel(claims: &[Claim<'_>]) -> bool {
-    lantern_ed25519::verify(claims, &mut rand::rng()).expect("the kernel needs AVX-512 IFMA")
 }
 
 fn main() {
@@ -35,25 +31,30 @@ fn main() {
         signature,
     }));
 
-    let tables = Tables::default();
-    let by_tables =
-        |claims: &[Claim<'_>]| lantern_ed25519::verify_by_tables(claims, &tables) == Some(true);
-    let checks: [&Check<'_>; 3] = [&library, &kernel, &by_tables];
+    let tables = &Tables::default();
+    let mut checks: Vec<(String, Box<Check<'_>>)> = vec![("library".into(), Box::new(library))];
+    for kernel in Kernel::all() {
+        let equation = move |claims: &[Claim<'_>]| kernel.holds(claims, &mut rand::rng());
+        let by_tables = move |claims: &[Claim<'_>]| kernel.holds_by_tables(claims, tables);
+        checks.push((format!("{kernel:?}"), Box::new(equation)));
+        checks.push(("its tables".into(), Box::new(by_tables)));
+    }
 
     println!("µs a signature, median and best");
-    for size in [1, 4, 8, 30, 67, 150, 300, 500, 2048] {
-        let mut times = checks.map(|_| Vec::new());
-        for _ in 0..100 {
-            for (check, times) in checks.iter().zip(&mut times) {
+    for size in [1, 8, 30, 67, 300, 2048] {
+        let mut times = vec![Vec::new(); checks.len()];
+        for _ in 0..40 {
+            for ((_, check), times) in checks.iter().zip(&mut times) {
                 let started = Instant::now();
                 assert!(check(&claims[..size]));
                 times.push(started.elapsed().as_secs_f64() * 1e6 / size as f64);
             }
         }
-        let [library, kernel, tables] = times.map(|mut times| {
+        print!("{size:5}:");
+        for ((name, _), mut times) in checks.iter().zip(times) {
             times.sort_by(f64::total_cmp);
-            format!("{:6.2} {:6.2}", times[times.len() / 2], times[0])
-        });
-        println!("{size:5}: library {library}, kernel {kernel}, tables {tables}");
+            print!("  {name} {:6.2} {:6.2}", times[times.len() / 2], times[0]);
+        }
+        println!();
     }
 }

@@ -1,4 +1,4 @@
-//! [`Lanes`] on a processor with AVX-512 IFMA. This file has all of the crate's `unsafe`.
+//! [`Lanes`] on a processor with AVX-512 IFMA.
 //!
 //! Every block here is sound for two reasons.
 //! - The instructions exist. [`Zmm`] is private, and is used only by the methods of [`Ifma`]. Only [`Ifma::detect`] makes one.
@@ -6,7 +6,7 @@
 #![expect(unsafe_code)]
 
 use crate::{
-    Claim,
+    Check, Claim, Kernel,
     batch::{self, Scratch},
     lanes::{LANES, Lanes, Mask, unrolled},
     tables::{self, Tables},
@@ -16,21 +16,23 @@ use rand::CryptoRng;
 use std::{arch::x86_64::*, cell::RefCell, mem::transmute};
 
 /// Proof that this processor has the instructions.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct Ifma(());
 
 impl Ifma {
-    pub fn detect() -> Option<Self> {
+    pub fn detect() -> Option<Kernel> {
         let has_all = is_x86_feature_detected!("avx512f")
             && is_x86_feature_detected!("avx512dq")
             && is_x86_feature_detected!("avx512vl")
             && is_x86_feature_detected!("avx512ifma")
             && is_x86_feature_detected!("bmi2");
-        has_all.then_some(Self(()))
+        has_all.then_some(Kernel(&Self(())))
     }
+}
 
-    pub fn holds(
-        self,
+impl Check for Ifma {
+    fn check(
+        &self,
         claims: &[Claim<'_>],
         layout: Option<Layout>,
         random: &mut dyn CryptoRng,
@@ -39,21 +41,18 @@ impl Ifma {
         SCRATCH.with_borrow_mut(|scratch| batch::holds(scratch, claims, layout, random))
     }
 
-    pub fn holds_by_tables(self, claims: &[Claim<'_>], tables: &Tables) -> bool {
+    fn check_by_tables(&self, claims: &[Claim<'_>], tables: &Tables) -> bool {
         tables::holds::<Zmm>(tables, claims)
+    }
+
+    #[cfg(test)]
+    fn check_field(&self) {
+        crate::tests::field::check::<Zmm>();
     }
 }
 
 #[derive(Clone, Copy)]
 struct Zmm(__m512i);
-
-/// Runs `tests::field` on the processor's own lanes.
-#[cfg(test)]
-impl Ifma {
-    pub fn check_field(self) {
-        crate::tests::field::check::<Zmm>();
-    }
-}
 
 #[inline(never)]
 #[target_feature(enable = "avx512f,avx512dq,avx512vl,avx512ifma,bmi2")]

@@ -110,30 +110,40 @@ impl<L: Lanes> Tight<L> {
     /// The multiplier splits a product at bit 52, so a high half counts twice in the next limb.
     #[inline(always)]
     pub fn times(self, other: Self) -> Loose<L> {
-        let (a, b) = (self.0, other.0);
-        let mut sums = [L::splat(0); 10];
-        limbs!(i => limbs!(j => sums[i + j + 1] = sums[i + j + 1].add_high(a[i], b[j])));
-        double(&mut sums);
-        limbs!(i => limbs!(j => sums[i + j] = sums[i + j].add_low(a[i], b[j])));
-        fold(sums)
+        let (a, b) = (&self.0, &other.0);
+        L::multiply(
+            #[inline(always)]
+            || {
+                let mut sums = [L::splat(0); 10];
+                limbs!(i => limbs!(j => sums[i + j + 1] = sums[i + j + 1].add_high(a[i], b[j])));
+                double(&mut sums);
+                limbs!(i => limbs!(j => sums[i + j] = sums[i + j].add_low(a[i], b[j])));
+                fold(sums)
+            },
+        )
     }
 
     /// As [`Self::times`], but each product of two different limbs is made once, and doubled.
     #[inline(always)]
     pub fn squared(self) -> Loose<L> {
-        let a = self.0;
-        let mut sums = [L::splat(0); 10];
-        limbs!(i => limbs!(j => if i < j {
-            sums[i + j + 1] = sums[i + j + 1].add_high(a[i], a[j]);
-        }));
-        double(&mut sums);
-        limbs!(i => limbs!(j => if i < j {
-            sums[i + j] = sums[i + j].add_low(a[i], a[j]);
-        }));
-        limbs!(i => sums[2 * i + 1] = sums[2 * i + 1].add_high(a[i], a[i]));
-        double(&mut sums);
-        limbs!(i => sums[2 * i] = sums[2 * i].add_low(a[i], a[i]));
-        fold(sums)
+        let a = &self.0;
+        L::multiply(
+            #[inline(always)]
+            || {
+                let mut sums = [L::splat(0); 10];
+                limbs!(i => limbs!(j => if i < j {
+                    sums[i + j + 1] = sums[i + j + 1].add_high(a[i], a[j]);
+                }));
+                double(&mut sums);
+                limbs!(i => limbs!(j => if i < j {
+                    sums[i + j] = sums[i + j].add_low(a[i], a[j]);
+                }));
+                limbs!(i => sums[2 * i + 1] = sums[2 * i + 1].add_high(a[i], a[i]));
+                double(&mut sums);
+                limbs!(i => sums[2 * i] = sums[2 * i].add_low(a[i], a[i]));
+                fold(sums)
+            },
+        )
     }
 
     #[inline(always)]

@@ -7,14 +7,14 @@ use crate::{Check, Claim, Tables, self_test};
 use rand::CryptoRng;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-pub struct Guard<K> {
-    kernel: K,
+pub struct Guard<'a> {
+    kernel: &'a dyn Check,
     is_trusted: AtomicBool,
 }
 
-impl<K: Check> Guard<K> {
-    pub fn new(kernel: K) -> Self {
-        let passes = self_test::passes(&kernel);
+impl<'a> Guard<'a> {
+    pub fn new(kernel: &'a dyn Check) -> Self {
+        let passes = self_test::passes(kernel);
         if !passes {
             tracing::error!("the fast verifier failed its self-test, so the slower one is in use");
         }
@@ -27,7 +27,8 @@ impl<K: Check> Guard<K> {
     }
 
     pub fn verify(&self, claims: &[Claim<'_>], random: &mut dyn CryptoRng) -> Option<bool> {
-        if !self.is_trusted() {
+        let fewest = self.kernel.fewest();
+        if !self.is_trusted() || (1..fewest).contains(&claims.len()) {
             return None;
         }
         if claims.is_empty() || self.kernel.check(claims, None, random) {
@@ -36,7 +37,7 @@ impl<K: Check> Guard<K> {
 
         // Halving costs as much again. The library would take ten times as long over all of them, which a forger could exploit.
         let mut suspects = claims;
-        while suspects.len() > 1 {
+        while suspects.len() > fewest {
             let (first, second) = suspects.split_at(suspects.len() / 2);
             let first_holds = self.kernel.check(first, None, random);
             suspects = if first_holds { second } else { first };

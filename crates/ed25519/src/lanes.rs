@@ -1,6 +1,6 @@
 //! The few instructions that all the arithmetic is written in.
 //!
-//! The processor's are in `avx512.rs`. The tests run the same arithmetic on another kind, which follows the range of every
+//! Processors' are in `avx512.rs` and `avx2.rs`. The tests run the same arithmetic on another kind, which follows the range of every
 //! word, and so shows that no input can overflow one.
 
 /// Bit `n` stands for lane `n`.
@@ -13,6 +13,12 @@ pub const LANES: usize = 8;
 pub trait Lanes: Copy {
     /// Runs `work` as a function of its own, in which these instructions can be inlined.
     fn enable<R>(work: impl FnOnce() -> R) -> R;
+
+    /// Runs `work`, which multiplies two elements. Where that takes many instructions, all callers share one copy of them.
+    #[inline(always)]
+    fn multiply<R>(work: impl FnOnce() -> R) -> R {
+        work()
+    }
 
     fn splat(word: u64) -> Self;
     fn from_words(words: [u64; LANES]) -> Self;
@@ -29,11 +35,11 @@ pub trait Lanes: Copy {
     fn times_19(self) -> Self;
     /// The low 51 bits, and the rest.
     fn split(self) -> (Self, Self);
-    /// Adds the low 52 bits of `a * b`. Both must be below 2^52.
+    /// Adds the low half of `a * b`, which is at most 2^52. Both must be below 2^52.
     fn add_low(self, a: Self, b: Self) -> Self;
-    /// Adds the high 52 bits of `a * b`. Both must be below 2^52.
+    /// Adds the high half of `a * b`. That times 2^52, plus the low half, is the product.
     fn add_high(self, a: Self, b: Self) -> Self;
-    /// Adds `a * b`, which must be below 2^52.
+    /// Adds `a * b`. Both must be below 2^26.
     #[inline(always)]
     fn add_product(self, a: Self, b: Self) -> Self {
         self.add_low(a, b)

@@ -1,4 +1,4 @@
-//! Checks Ed25519 signatures in batches, under the rules of ZIP-215, with AVX-512 IFMA. It sees only public data.
+//! Checks Ed25519 signatures in batches, under the rules of ZIP-215, with AVX-512 IFMA or with AVX2. It sees only public data.
 //!
 //! A fault here would be common to every validator, so nothing uses the [`Kernel`] but through the functions here, which guard it.
 //! `journal/decisions/own-verifier.md` has the measurements, and what else was tried.
@@ -13,9 +13,11 @@
 //! | `sum`, `plan`, `windows` | A sum of multiples of points | The same, and `tests` |
 //! | `decode`, `point` | The curve | The same |
 //! | `field` | Integers modulo 2^255 - 19 | Types and `tests::ranges` for its bounds, and a library for its values |
-//! | `lanes`, `avx512` | The instructions, and all the `unsafe` | `tests`, which also runs all the above without them |
+//! | `lanes`, `avx512`, `avx2` | The instructions, and all the `unsafe` | `tests`, which also runs all the above without them |
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod batch;
@@ -69,9 +71,10 @@ impl Claim<'_> {
     }
 }
 
-static GUARD: LazyLock<Option<Guard<Kernel>>> = LazyLock::new(|| Kernel::detect().map(Guard::new));
+static GUARD: LazyLock<Option<Guard<'static>>> =
+    LazyLock::new(|| Kernel::detect().map(|kernel| Guard::new(kernel.0)));
 
-/// Whether every one of `claims` holds. It is `None` if the kernel [is not in use](is_in_use), and a library must then say.
+/// Whether every one of `claims` holds. It is `None` if the kernel [is not in use](is_in_use), or is slower for so few, and a library must then say.
 ///
 /// Nobody may be able to guess what `random` gives.
 pub fn verify(claims: &[Claim<'_>], random: &mut dyn CryptoRng) -> Option<bool> {
@@ -90,36 +93,44 @@ pub fn is_in_use() -> bool {
 
 /// The arithmetic alone, with no guard, for tests and benchmarks.
 #[derive(Clone, Copy, Debug)]
-pub struct Kernel(Instructions);
-
-#[cfg(target_arch = "x86_64")]
-type Instructions = avx512::Ifma;
-#[cfg(not(target_arch = "x86_64"))]
-type Instructions = std::convert::Infallible;
+pub struct Kernel(&'static dyn Check);
 
 impl Kernel {
-    /// Nothing, unless the processor has the instructions. `scripts/build-without-ifma` builds it to find none.
+    /// The quickest that the processor has the instructions for, if any.
     pub fn detect() -> Option<Self> {
+        Self::all().next()
+    }
+
+    /// All of those, the quickest first. `scripts/build-without-ifma` builds it to find no IFMA.
+    pub fn all() -> impl Iterator<Item = Self> {
         #[cfg(target_arch = "x86_64")]
-        if option_env!("LANTERN_WITHOUT_IFMA").is_none() {
-            return avx512::Ifma::detect().map(Self);
-        }
-        None
+        let found = [
+            avx512::Ifma::detect().filter(|_| option_env!("LANTERN_WITHOUT_IFMA").is_none()),
+            avx2::Fma::detect(),
+        ];
+        #[cfg(not(target_arch = "x86_64"))]
+        let found = [None];
+        found.into_iter().flatten()
     }
 
     /// Whether every one of `claims` holds.
     pub fn holds(&self, claims: &[Claim<'_>], random: &mut dyn CryptoRng) -> bool {
-        self.check(claims, None, random)
+        self.0.check(claims, None, random)
     }
 
     /// The same, by `tables`.
     pub fn holds_by_tables(&self, claims: &[Claim<'_>], tables: &Tables) -> bool {
-        self.check_by_tables(claims, tables)
+        self.0.check_by_tables(claims, tables)
     }
 }
 
 /// What the guard needs of a kernel.
-trait Check {
+trait Check: std::fmt::Debug + Sync {
+    /// The fewest claims for which its equation is quicker than the library.
+    fn fewest(&self) -> usize {
+        1
+    }
+
     /// Whether every one of `claims` holds. Only tests choose a `layout`.
     fn check(
         &self,
@@ -129,26 +140,8 @@ trait Check {
     ) -> bool;
 
     fn check_by_tables(&self, claims: &[Claim<'_>], tables: &Tables) -> bool;
-}
 
-#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
-impl Check for Kernel {
-    fn check(
-        &self,
-        claims: &[Claim<'_>],
-        layout: Option<Layout>,
-        random: &mut dyn CryptoRng,
-    ) -> bool {
-        #[cfg(target_arch = "x86_64")]
-        return self.0.holds(claims, layout, random);
-        #[cfg(not(target_arch = "x86_64"))]
-        match self.0 {}
-    }
-
-    fn check_by_tables(&self, claims: &[Claim<'_>], tables: &Tables) -> bool {
-        #[cfg(target_arch = "x86_64")]
-        return self.0.holds_by_tables(claims, tables);
-        #[cfg(not(target_arch = "x86_64"))]
-        match self.0 {}
-    }
+    /// Runs `tests::field` on its lanes.
+    #[cfg(test)]
+    fn check_field(&self) {}
 }

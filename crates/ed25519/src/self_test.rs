@@ -70,7 +70,7 @@ pub const FORGERIES: [fn(&mut [Sample]); 5] = [
 ];
 
 /// Whether `kernel` accepts the valid signatures and refuses each forgery, in every layout and by tables.
-pub fn passes(kernel: &impl Check) -> bool {
+pub fn passes(kernel: &dyn Check) -> bool {
     // These signatures were not made to suit any weights, so the weights need not be secret.
     let mut random = StdRng::seed_from_u64(0);
     let tables = Tables::default();

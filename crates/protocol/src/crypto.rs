@@ -315,11 +315,11 @@ pub struct Claim<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Backend {
-    /// Our own kernel, if the processor has AVX-512 IFMA and the kernel passes its self-test, and otherwise the other. It needs the
+    /// Our own kernel, if the processor has AVX-512 IFMA or AVX2 and the kernel passes its self-test, and otherwise the other. It needs the
     /// feature `fast`.
     #[cfg(feature = "fast")]
     Fast,
-    /// Zcash's `ed25519-zebra`: older, widely used, and about ten times slower than that kernel.
+    /// Zcash's `ed25519-zebra`: older, widely used, and about ten times slower than that kernel with IFMA.
     Conservative,
 }
 

@@ -25,9 +25,9 @@ fn claims(samples: &[Sample]) -> Vec<Claim<'_>> {
 #[test]
 fn the_processors_lanes_give_right_answers() {
     assert_eq!(crate::is_in_use(), Kernel::detect().is_some());
-    #[cfg(target_arch = "x86_64")]
-    if let Some(kernel) = Kernel::detect() {
+    for kernel in Kernel::all() {
         kernel.0.check_field();
+        assert!(self_test::passes(kernel.0));
 
         // A forgery at either end of either part of a batch that is cut in two.
         let (valid, random) = (self_test::valid(), &mut StdRng::seed_from_u64(0));
@@ -44,11 +44,34 @@ fn the_processors_lanes_give_right_answers() {
     }
 }
 
+/// Bug Z7381. The guard of a kernel that is slow for a few leaves those to the library, and still finds one forgery among many.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_processor_with_only_avx2_has_a_kernel() {
+    if !is_x86_feature_detected!("avx2") {
+        return;
+    }
+    let guard = Guard::new(Kernel::all().last().unwrap().0);
+    let (valid, random) = (self_test::valid(), &mut StdRng::seed_from_u64(0));
+    let many = claims(&valid).repeat(5);
+    assert_eq!(guard.verify(&many[..1], random), None);
+    assert_eq!(guard.verify(&many, random), Some(true));
+    for at in 0..many.len() {
+        let mut forged = many.clone();
+        forged[at] = Claim {
+            message: b"forged",
+            ..many[0]
+        };
+        assert_eq!(guard.verify(&forged, random), Some(false));
+    }
+}
+
 #[test]
 fn the_field_agrees_with_a_library() {
     field::check::<Ranged>();
 }
 
+#[derive(Debug)]
 struct OnRanges;
 
 impl Check for OnRanges {
@@ -196,6 +219,7 @@ fn the_plans_count_each_point_as_often_as_its_multiplier_says() {
 }
 
 /// A kernel that gives whatever verdict it likes on each signature.
+#[derive(Debug)]
 struct Judging(fn(&Claim<'_>) -> bool);
 
 impl Check for Judging {
@@ -217,7 +241,7 @@ fn a_kernel_that_fails_its_self_test_gives_no_verdict() {
     ];
     let valid = self_test::valid();
     for kernel in faulty {
-        let verdict = Guard::new(kernel).verify(&claims(&valid), &mut rand::rng());
+        let verdict = Guard::new(&kernel).verify(&claims(&valid), &mut rand::rng());
         assert_eq!(verdict, None);
     }
 }
@@ -227,7 +251,7 @@ fn a_refusal_stands_only_if_a_library_confirms_it() {
     let valid = self_test::valid();
     let unlucky = Sample::signed(1, b"unlucky".into());
     for (at, by_tables) in (0..valid.len()).flat_map(|at| [(at, false), (at, true)]) {
-        let guard = Guard::new(Judging(|it| {
+        let guard = Guard::new(&Judging(|it| {
             it.message != b"unlucky" && library_accepts(it)
         }));
         let verify = |claim| {

@@ -115,7 +115,7 @@ impl Lanes for Ranged {
     fn add_low(self, a: Self, b: Self) -> Self {
         let (most, products) = a.product(b);
         let low = |n: usize| products[n] as u64 & LOW_52;
-        self.add(Self::new(0, most.min(LOW_52.into()), low))
+        self.add(Self::new(0, most.min(1 << 52), low))
     }
 
     #[inline(never)]
@@ -126,7 +126,7 @@ impl Lanes for Ranged {
 
     #[inline(never)]
     fn add_product(self, a: Self, b: Self) -> Self {
-        assert!(a.product(b).0 <= LOW_52.into(), "a product could lose bits");
+        assert!(a.most.max(b.most) >> 26 == 0, "a product could lose bits");
         self.add_low(a, b)
     }
 

@@ -1,4 +1,4 @@
-//! What uses AVX-512, behind the feature `fast`. It sees only public data.
+//! What uses vector instructions, behind the feature `fast`. It sees only public data.
 
 use super::{Claim, Digest};
 use commonware_cryptography::{Hasher as _, Sha256};
@@ -12,7 +12,7 @@ pub fn hash_each<const N: usize>(messages: impl Iterator<Item = [u8; N]>) -> Vec
     hashes.into_iter().map(|hash| Digest(hash.0)).collect()
 }
 
-/// Whether every one of `claims` holds, each under its own domain. It is `None` where our kernel is not in use.
+/// Whether every one of `claims` holds, each under its own domain. It is `None` where our kernel is not in use, or is slower for so few.
 pub fn verify(claims: &[(&str, Claim<'_>)]) -> Option<bool> {
     if !lantern_ed25519::is_in_use() {
         return None;

@@ -220,20 +220,22 @@ fn each_case_alone_gets_its_verdict() {
 }
 
 #[test]
-fn tables_give_each_case_its_verdict() {
-    let Some(kernel) = lantern_ed25519::Kernel::detect() else {
-        return;
-    };
-    let tables = Default::default();
-    for case in cases() {
-        let claim = lantern_ed25519::Claim {
-            key: &case.key.0,
-            domain: DOMAIN.as_bytes(),
-            message: MESSAGE,
-            signature: &case.signature.0,
-        };
-        let verdict = kernel.holds_by_tables(&[claim], &tables);
-        assert_eq!(verdict, case.valid, "{}", case.name);
+fn every_kernel_gives_each_case_its_verdict_by_its_equation_and_by_tables() {
+    for kernel in lantern_ed25519::Kernel::all() {
+        let tables = Default::default();
+        for case in cases() {
+            let claims = [lantern_ed25519::Claim {
+                key: &case.key.0,
+                domain: DOMAIN.as_bytes(),
+                message: MESSAGE,
+                signature: &case.signature.0,
+            }];
+            let verdicts = [
+                kernel.holds(&claims, &mut rand::rng()),
+                kernel.holds_by_tables(&claims, &tables),
+            ];
+            assert_eq!(verdicts, [case.valid; 2], "{kernel:?}: {}", case.name);
+        }
     }
 }
 
