@@ -109,7 +109,7 @@ fn equation_holds<L: Lanes>(
     encodings.extend(claims.iter().map(|claim| *claim.r()));
     encodings.resize(encodings.len().next_multiple_of(LANES * CHAINS), MINUS_BASE);
     points.clear();
-    let mut chunks = encodings.as_chunks().0.as_chunks().0.iter();
+    let mut chunks = encodings.as_chunks().0.as_chunks::<CHAINS>().0.iter();
     let halves = |layout, biased| Halves { layout, biased };
     let (low, high) = (halves(low_layout, low), halves(high_layout, high));
     chunks.all(|chunk| decode(chunk, points)) && sum.has_small_order(points, low, high)

@@ -9,13 +9,18 @@ use crate::{
     point::{Affine, D},
 };
 
-/// How many vectors are decoded side by side.
+/// How many vectors are decoded side by side, if there are enough.
 pub const CHAINS: usize = 2;
 
-type Chains<L> = [Tight<L>; CHAINS];
+type Chains<L, const N: usize> = [Tight<L>; N];
 
 macro_rules! chains {
-    ($n:ident => $each:expr) => { unrolled!($n in 0 1 => $each) };
+    ($n:ident => $each:expr) => {{
+        const { assert!(N <= 2) };
+        let mut all = [Tight::zero(); N];
+        unrolled!($n in 0 1 => if $n < N { all[$n] = $each });
+        all
+    }};
 }
 
 /// A square root of -1.
@@ -28,8 +33,8 @@ const I: [u64; 5] = [
 ];
 
 /// Appends the points to `points`, and returns whether all are on the curve.
-pub fn decode<L: Lanes>(
-    encodings: &[[[u8; 32]; LANES]; CHAINS],
+pub fn decode<L: Lanes, const N: usize>(
+    encodings: &[[[u8; 32]; LANES]; N],
     points: &mut Vec<Affine<L>>,
 ) -> bool {
     L::enable(
@@ -47,7 +52,7 @@ pub fn decode<L: Lanes>(
             let u_if_right = step(&root, 1, &v);
 
             let mut on_curve = Mask::MAX;
-            for n in 0..CHAINS {
+            for n in 0..N {
                 let is_right = u_if_right[n].minus(u[n]).is_zero();
                 on_curve &= is_right | u_if_right[n].plus(u[n]).is_zero();
                 let x = root[n].or_where(!is_right, root[n].times(Tight::constant(I)).carried());
@@ -60,7 +65,7 @@ pub fn decode<L: Lanes>(
 }
 
 /// `z^(p - 2)`, which is `1 / z`.
-pub fn inverses<L: Lanes>(z: &Chains<L>) -> Chains<L> {
+pub fn inverses<L: Lanes, const N: usize>(z: &Chains<L, N>) -> Chains<L, N> {
     step(&power(z), 3, &step(z, 1, z))
 }
 
@@ -69,7 +74,7 @@ fn signs(encodings: &[[u8; 32]; LANES]) -> Mask {
 }
 
 /// `w^((p - 5) / 8)`, which is `w^(2^252 - 3)`. The exponent of `ones_n` is `n` ones in binary.
-fn power<L: Lanes>(w: &Chains<L>) -> Chains<L> {
+fn power<L: Lanes, const N: usize>(w: &Chains<L, N>) -> Chains<L, N> {
     let ones_2 = step(w, 1, w);
     let ones_4 = step(&ones_2, 2, &ones_2);
     let ones_5 = step(&ones_4, 1, w);
@@ -84,7 +89,11 @@ fn power<L: Lanes>(w: &Chains<L>) -> Chains<L> {
 }
 
 /// `a^(2^squarings) * b`.
-fn step<L: Lanes>(a: &Chains<L>, squarings: u32, b: &Chains<L>) -> Chains<L> {
+fn step<L: Lanes, const N: usize>(
+    a: &Chains<L, N>,
+    squarings: u32,
+    b: &Chains<L, N>,
+) -> Chains<L, N> {
     L::enable(
         #[inline(always)]
         || {

@@ -6,7 +6,7 @@
 use crate::{
     Claim,
     batch::{MINUS_BASE, challenges},
-    decode::{CHAINS, decode, inverses},
+    decode::{decode, inverses},
     lanes::{LANES, Lanes, Mask, unrolled},
     point::{Affine, Point, Stored},
     scalar::Scalar,
@@ -73,12 +73,12 @@ pub fn holds<L: Lanes>(tables: &Tables, claims: &[Claim<'_>]) -> bool {
 
 /// The points, and then padding. Nothing, unless all are on the curve.
 fn decode_few<'a, L: Lanes>(few: impl IntoIterator<Item = &'a [u8; 32]>) -> Option<Vec<Affine<L>>> {
-    let mut encodings = [[MINUS_BASE; LANES]; CHAINS];
+    let mut encodings = [MINUS_BASE; LANES];
     for (at, encoding) in few.into_iter().enumerate() {
-        encodings[0][at] = *encoding;
+        encodings[at] = *encoding;
     }
-    let mut points = Vec::with_capacity(LANES * CHAINS);
-    decode(&encodings, &mut points).then_some(points)
+    let mut points = Vec::with_capacity(LANES);
+    decode(&[encodings], &mut points).then_some(points)
 }
 
 fn tabulate<L: Lanes>(key: &Affine<L>) -> Table {

@@ -169,7 +169,10 @@ fn a_y_decodes_exactly_when_a_library_decodes_it() {
         let encoding = &mut encodings[y / LANES % CHAINS][y % LANES];
         encoding[0] = y as u8;
         let is_point = ed25519_zebra::VerificationKey::try_from(*encoding).is_ok();
-        assert_eq!(decode::<Ranged>(&encodings, &mut Vec::new()), is_point);
+        assert_eq!(
+            decode::<Ranged, CHAINS>(&encodings, &mut Vec::new()),
+            is_point
+        );
     }
 }
 
