@@ -72,7 +72,9 @@ pub fn holds<L: Lanes>(tables: &Tables, claims: &[Claim<'_>]) -> bool {
 }
 
 /// The points, and then padding. Nothing, unless all are on the curve.
-fn decode_few<'a, L: Lanes>(few: impl IntoIterator<Item = &'a [u8; 32]>) -> Option<Vec<Affine<L>>> {
+pub fn decode_few<'a, L: Lanes>(
+    few: impl IntoIterator<Item = &'a [u8; 32]>,
+) -> Option<Vec<Affine<L>>> {
     let mut encodings = [MINUS_BASE; LANES];
     for (at, encoding) in few.into_iter().enumerate() {
         encodings[at] = *encoding;

@@ -12,6 +12,7 @@ use crate::{
     lanes::{LANES, Lanes as _},
     plan::Plan,
     self_test::{self, Sample},
+    tables::decode_few,
     windows::{LANE_BITS, Layout},
 };
 use crypto_bigint::U256;
@@ -161,6 +162,21 @@ fn errors_do_not_cancel_however_far_apart_they_are() {
     }
 }
 
+#[test]
+fn tables_clear_the_whole_cofactor() {
+    let order_8 = "05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826";
+    let sample = Sample {
+        key: [0; 32],
+        message: Vec::new(),
+        signature: U256::from_be_hex(order_8)
+            .concat(&U256::ZERO)
+            .to_le_bytes()
+            .into(),
+    };
+    assert!(library_accepts(&sample.claim()));
+    assert!(OnRanges.check_by_tables(&[sample.claim()], &Tables::default()));
+}
+
 /// The equation would hide a missing check here, since a point off the curve nearly always fails it too.
 #[test]
 fn a_y_decodes_exactly_when_a_library_decodes_it() {
@@ -169,6 +185,7 @@ fn a_y_decodes_exactly_when_a_library_decodes_it() {
         let encoding = &mut encodings[y / LANES % CHAINS][y % LANES];
         encoding[0] = y as u8;
         let is_point = ed25519_zebra::VerificationKey::try_from(*encoding).is_ok();
+        assert_eq!(decode_few::<Ranged>([&*encoding]).is_some(), is_point);
         assert_eq!(
             decode::<Ranged, CHAINS>(&encodings, &mut Vec::new()),
             is_point
