@@ -116,6 +116,11 @@ impl Grants {
         self
     }
 
+    /// How many transfers `wallet` may have in one run.
+    pub fn depth(&self, funds: Funds, wallet: Wallet) -> u16 {
+        parameters(funds).depth(self.stakes.get(&wallet).copied().unwrap_or(0))
+    }
+
     /// The sum of the stakes.
     pub fn staked(&self) -> u128 {
         self.stakes.values().map(|&stake| u128::from(stake)).sum()
@@ -160,14 +165,17 @@ impl Grants {
     /// Raises the stake of `wallet` until it buys `depth`, or as much as can be bought.
     fn stake(&mut self, funds: Funds, wallet: Wallet, depth: usize) {
         if depth > BASE_DEPTH.into() && depth <= MAX_DEPTH.into() && funds.reserve() > 0 {
-            let price = Parameters {
-                reserve: funds.reserve(),
-                ..Parameters::default()
-            }
-            .stake_for(depth);
+            let price = parameters(funds).stake_for(depth);
             let stake = self.stakes.entry(wallet).or_default();
             *stake = price.max(*stake);
         }
+    }
+}
+
+fn parameters(funds: Funds) -> Parameters {
+    Parameters {
+        reserve: funds.reserve(),
+        ..Parameters::default()
     }
 }
 

@@ -231,8 +231,9 @@ impl Gateway {
                 self.pool.push(due);
             }
             let may_repeat = self.unvoted() < MAX_FLIGHTS / 2 && !self.is_away();
-            let mut chosen = (self.pool)
-                .choose(usize::from(may_repeat) * usize::from(self.stage.manner.repeats));
+            let repeats = usize::from(may_repeat) * usize::from(self.stage.manner.repeats);
+            let spec = &self.stage.spec;
+            let mut chosen = (self.pool).choose(repeats, |it| spec.grants.depth(spec.funds, it));
             is_full = chosen.new.len() == MAX_RUN;
             chosen
                 .abandoned

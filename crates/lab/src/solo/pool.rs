@@ -56,8 +56,9 @@ impl Pool {
         self.waiting.push(due);
     }
 
-    /// Takes what can leave now, and keeps each sender's transfers in order.
-    pub fn choose(&mut self, most_repeats: usize) -> Chosen {
+    /// Takes what can leave now, and keeps each sender's transfers in order. A run that is longer than its sender's `depth`
+    /// would never get a whole vote.
+    pub fn choose(&mut self, most_repeats: usize, depth: impl Fn(Wallet) -> u16) -> Chosen {
         let mut chosen = Chosen::default();
         let mut held = AHashSet::new();
         let mut begun = AHashSet::new();
@@ -68,7 +69,7 @@ impl Pool {
             let open = self.open.get(&from).map_or(&[][..], Vec::as_slice);
             let repeats = if begun.contains(&from) { &[] } else { open };
             let may_leave = chosen.new.len() < MAX_RUN
-                && open.len() < MAX_RUN
+                && (open.is_empty() || open.len() < depth(from).into())
                 && chosen.repeats.len() + repeats.len() <= most_repeats
                 && (act == Act::Pay || open.is_empty())
                 && !self.blocked.contains(&from)
@@ -108,4 +109,32 @@ impl Pool {
             self.blocked.remove(&row.to);
         }
     }
+}
+
+/// Z5508.
+#[test]
+fn a_backlog_leaves_in_runs_no_longer_than_their_senders_depth() {
+    let row = Row {
+        at_us: 0,
+        from: 0,
+        to: 1,
+        amount: 1,
+        act: Act::Pay,
+    };
+    let signed = borsh::BorshDeserialize::deserialize(&mut [0; 256].as_slice()).unwrap();
+    let mut pool = Pool::new(2);
+    (0..40).for_each(|_| {
+        pool.push(Due {
+            row,
+            signed,
+            tainted: false,
+        })
+    });
+
+    for length in [32, 8] {
+        assert_eq!(pool.choose(300, |_| 32).new.len(), length);
+        assert!(pool.choose(300, |_| 32).new.is_empty());
+        (0..length).for_each(|_| pool.on_certified(&row));
+    }
+    assert!(pool.is_done());
 }
