@@ -1045,7 +1045,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5504](Z5504-a-strangers-batch-is-checked-and-refused.md) | 3 | A stranger's batch is verified before it is refused | Fixed |
 | [Z5505](Z5505-liars-queues-are-read-slowly.md) | 3 | Liars' queues are still read minutes after an attack, though no payment waits | Open |
 | [Z5507](Z5507-early-copies-fill-the-windows.md) | 3 | Early copies of transfers fill gateways' windows as an outage begins | Open |
-| [Z5508](Z5508-solo-can-hang.md) | 3 | The lab's `solo` can hang after a backlog | Open |
+| [Z5508](Z5508-solo-can-hang.md) | 3 | The lab's `solo` can hang after a backlog | Fixed |
+| [Z7340](Z7340-a-vote-needs-the-rules-twice.md) | 3 | A vote needs the rules' thread a second time, after its sync | Fixed |
+| [Z7341](Z7341-a-batch-waits-behind-a-tick.md) | 3 | The batch that wakes the rules waits behind a tick | Fixed |
 | [KN16](KN16-slower-than-0.2.0.md) | 3 | With its safe defaults, this release is slower than 0.2.0 among ten validators | Open |
 | [KN2](KN2-two-standbys-and-a-trust.md) | 1 | If two standbys start at once, a true `trust` can undo a takeover | Open |
 | [KN7](KN7-a-reboot-and-a-lost-disk-among-four.md) | 2 | One reboot and one lost disk among four wait for an operator, though all answer | Open |

@@ -6,6 +6,7 @@ use crate::{
     fair::{Class, FairQueue, Lane},
     timings::Timings,
 };
+use ahash::AHashMap;
 use lantern_net::{Frame, Grant, Identity};
 use lantern_protocol::{
     ValidatorId,
@@ -13,7 +14,7 @@ use lantern_protocol::{
 };
 use lantern_validator_rules::{Caller, Connection, Input, Job, Source};
 use parking_lot::Mutex;
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 /// Set in a connection's number to make a second lane, for the messages that it relays at its own
@@ -148,7 +149,7 @@ pub(crate) struct Ready {
 
 /// The open connections.
 #[derive(Default)]
-pub(crate) struct Callers(Mutex<HashMap<Connection, Arc<Connected>>>);
+pub(crate) struct Callers(Mutex<AHashMap<Connection, Arc<Connected>>>);
 
 /// Keeps a connection among the [`Callers`], until it is dropped.
 pub(crate) struct Registered<'a>(&'a Callers, Connection);

@@ -5,9 +5,77 @@ use crate::{
     verify::tests::{hub, key},
 };
 use lantern_net::{Dialer, LinkLimits};
-use lantern_protocol::{Digest, SignedBatch, Transfer, Verify, wire::RequestFrame};
+use lantern_protocol::{Account, Digest, SignedBatch, Transfer, Verify, wire::RequestFrame};
 use lantern_store::{Setup, Store};
-use lantern_validator_rules::{Caller, Identity, Restore, Source, Testimony, Time, Validator};
+use lantern_validator_rules::{
+    Caller, Identity, Record, Restore, Source, Testimony, Time, Validator,
+};
+
+/// One of the four validators, at its first start.
+fn founder(me: ValidatorId, storage: &Storage) -> (Validator, Witness) {
+    let identity = Identity {
+        network: storage.hub.network.clone(),
+        me,
+        key: key(me as u8),
+        entropy: [me as u8; 32],
+        parked_bytes: 0,
+        memory_bytes: 0,
+    };
+    let mut restore = Restore::new(identity, None);
+    let funded = Account {
+        address: key(9).address(),
+        balance: 1 << 50,
+        ..Account::default()
+    };
+    restore.accounts(|load| load(&[funded]));
+    restore.record(Record::Founded, storage).unwrap();
+    let (witness, _) = restore.consult(Testimony::Word(1), false);
+    (restore.finish(storage.hub.now()), witness)
+}
+
+/// Plays the other three validators until the driver's votes.
+fn join(driver: &mut Driver) {
+    let (folder, network) = (tempfile::TempDir::new().unwrap(), &driver.hub.network);
+    let (storage, _) = Storage::for_test(hub(), folder.path(), 1 << 20);
+    let mut peers = [1, 2, 3].map(|me| founder(me, &storage).0);
+    let mut inputs = std::collections::VecDeque::new();
+    while driver.machine.validator().rejects_batches().is_some() {
+        if let Ok(Some(Work::Disk(_, synced))) = driver.hub.verified.pop(Some(Instant::now())) {
+            inputs.push_back((0, synced));
+        }
+        let Some((me, input)) = inputs.pop_front() else {
+            inputs.extend((0..4).map(|me| (me, Input::Tick)));
+            continue;
+        };
+        let machine: &mut dyn Machine = match me {
+            0 => &mut *driver.machine,
+            _ => &mut peers[usize::from(me) - 1],
+        };
+        machine.handle(driver.hub.now(), input);
+        let caller = Caller {
+            generation: 0,
+            connection: me.into(),
+            source: Source::Validator(me),
+        };
+        while let Some(effect) = machine.poll() {
+            let taken = machine.validator().safety().wal().taken();
+            match effect {
+                Effect::Append(record) if me == 0 => driver.writer.append(record),
+                Effect::Sync if me == 0 => driver.writer.sync(),
+                Effect::Sync => inputs.push_back((me, Input::Synced(taken.0))),
+                Effect::Request(Audience::One(peer), ask) => {
+                    let ask = ask.verified(network).unwrap();
+                    inputs.push_back((peer, Input::Request(caller, ask)));
+                }
+                Effect::Reply(peer, answer) => {
+                    let answer = answer.verified(network).unwrap();
+                    inputs.push_back((peer as u16, Input::Reply(me, answer, 0)));
+                }
+                _ => {}
+            }
+        }
+    }
+}
 
 fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -> Driver<'a> {
     let store = Store::create(Setup {
@@ -17,29 +85,22 @@ fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -
         segment_bytes: 1 << 20,
     })
     .unwrap();
-    let log = store.open_log().unwrap();
+    let mut log = store.open_log().unwrap();
     let storage = Arc::new(Storage {
         hub: hub.clone(),
         load: 0,
         store: store.into(),
         log: log.reader().clone(),
     });
-    let identity = Identity {
-        network: hub.network.clone(),
-        me: 0,
-        key: key(0),
-        entropy: [0; 32],
-        parked_bytes: 0,
-        memory_bytes: 0,
-    };
-    let mut restore = Restore::new(identity, None);
-    let (witness, _) = restore.consult(Testimony::Nothing, false);
+    crate::writer::append(&mut log, &Record::Founded);
+    log.sync().unwrap();
+    let (validator, witness) = founder(0, &storage);
     let pruner = Pruner::start(storage.clone(), None);
     Driver {
         hub,
         links,
         load: 0,
-        machine: Box::new(restore.finish(hub.now())),
+        machine: Box::new(validator),
         writer: Writer::start(log, witness, storage.clone()),
         anchor: None,
         jobs: Jobs::start(storage.clone()),
@@ -179,6 +240,75 @@ async fn the_first_input_after_a_load_or_a_stall_has_the_readings_from_meanwhile
         let heard = Vec::from_iter(heard.try_iter());
         assert!(matches!(heard[..], [readings, 0] if readings >= 3));
     }
+
+    driver.writer.finish();
+    driver.jobs.finish();
+    driver.pruner.finish();
+}
+
+/// Z7340. The rules' thread is never run again, as if its core were stolen.
+#[tokio::test]
+async fn a_gateways_vote_leaves_after_its_sync_and_needs_the_rules_no_more() {
+    let (hub, folder) = (Arc::new(hub()), tempfile::TempDir::new().unwrap());
+    let links = Links::new();
+    let mut driver = driver(&hub, &links, &folder);
+    join(&mut driver);
+
+    let caller = Caller {
+        generation: 0,
+        connection: 4,
+        source: Source::Gateway(0),
+    };
+    let address = lantern_net::Identity::address([127, 0, 0, 1].into());
+    let (gateway, _lookups) = Connected::new(&hub.budgets, caller, address);
+    let _registered = hub.callers.register(gateway.clone());
+    let transfer = Transfer {
+        sender: key(9).address(),
+        sequence: 0,
+        recipient: key(10).address(),
+        amount: 1 << 40,
+        reference: <_>::default(),
+    };
+    let signed = vec![transfer.sign(&hub.network, &key(9))];
+    let request = Request::Vote(SignedBatch::new(hub.now().wall, signed).unwrap());
+    let ask = RequestFrame { id: 7, request }
+        .verified(&hub.network)
+        .unwrap();
+
+    // The log's thread takes this lock before it syncs.
+    let no_sync = hub.witness.lock();
+    assert!(
+        driver
+            .handle(gateway.lane, Input::Request(caller, ask))
+            .is_continue()
+    );
+    assert!(gateway.answers.take().frames.is_empty());
+    drop(no_sync);
+
+    let sent = tokio::time::timeout(Duration::from_secs(60), gateway.answers.next()).await;
+    assert_eq!(sent.expect("the vote waits for the rules").frames.len(), 1);
+
+    driver.writer.finish();
+    driver.jobs.finish();
+    driver.pruner.finish();
+}
+
+/// Z7341.
+#[tokio::test]
+async fn a_tick_that_has_just_come_due_lets_work_go_first_and_a_late_one_does_not() {
+    let (hub, links, folder) = (
+        Arc::new(hub()),
+        Links::new(),
+        tempfile::TempDir::new().unwrap(),
+    );
+    let mut driver = driver(&hub, &links, &folder);
+    let ticks_first = [Duration::ZERO, TICK_YIELDS_FOR].map(|late| {
+        let work = Work::Inspect(Box::new(|_| ()));
+        hub.verified.push(Lane::OWN, Duration::ZERO, work);
+        assert!(driver.turn(driver.next_tick + late).is_continue());
+        hub.status().is_some()
+    });
+    assert_eq!(ticks_first, [false, true]);
 
     driver.writer.finish();
     driver.jobs.finish();

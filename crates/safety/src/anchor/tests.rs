@@ -79,6 +79,13 @@ fn a_vote_waits_for_the_anchor_and_not_only_for_the_disk() {
 }
 
 #[test]
+fn the_thread_that_syncs_cannot_open_an_anchored_vote() {
+    let mut it = Anchored::new();
+    let vote = it.vote(alice(0, 1));
+    assert!(vote.release_at(crate::LogIndex(u64::MAX)).is_err());
+}
+
+#[test]
 fn a_vote_that_logs_nothing_waits_for_a_round_that_begins_after_it() {
     let mut it = Anchored::new();
     drop(it.vote(alice(0, 1)));

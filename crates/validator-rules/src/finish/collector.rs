@@ -239,7 +239,7 @@ impl Collector {
         };
 
         let round = VoteRound {
-            own_vote: Some(vote),
+            own_vote: Some(vote.map(lantern_safety::Consent::sign)),
             batch: Some(signed.batch.clone()),
             senders: senders_of(&signed).collect(),
             issued_at: replica.now().steady,

@@ -3,6 +3,7 @@
 //! A held message is a [`Pending`], so this module cannot let one out early even by mistake. It only keeps them in
 //! order, asks for the syncs that will open them, and counts their memory.
 
+use super::HeldVote;
 use crate::{
     caller::{Return, Source},
     interface::{Audience, Effect},
@@ -22,6 +23,8 @@ pub(super) enum Outgoing {
     Reply(Return, Reply),
     /// With each peer that must also get it through a relay, and that relay.
     Request(Audience, RequestFrame, Vec<(ValidatorId, Return)>),
+    /// The oldest of [`EffectQueue::votes`], unless the driver has taken it. It counts against the limits either way.
+    Vote,
     Other(Effect),
 }
 
@@ -38,6 +41,7 @@ pub(super) struct EffectQueue {
     ready: VecDeque<(LogIndex, Effect)>,
     held: VecDeque<(Pending<Outgoing>, Size)>,
     held_size: Size,
+    votes: VecDeque<HeldVote>,
     /// A sync has been asked for up to here.
     syncing: LogIndex,
     /// Whether a round of the anchor is to begin, once the driver has taken all else.
@@ -50,6 +54,7 @@ impl EffectQueue {
             ready: VecDeque::new(),
             held: VecDeque::new(),
             held_size: Size::default(),
+            votes: VecDeque::new(),
             syncing: synced,
             wants_round: false,
         }
@@ -79,6 +84,16 @@ impl EffectQueue {
                 self.request_round(replica);
             }
         }
+    }
+
+    /// The same, for a vote that has just been made.
+    pub fn hold_vote(&mut self, replica: &Replica, vote: HeldVote, size: Size) {
+        self.votes.push_back(vote);
+        self.send_when_durable(replica, replica.safety().wal().hold(Outgoing::Vote), size);
+    }
+
+    pub fn take_vote(&mut self) -> Option<HeldVote> {
+        self.votes.pop_front()
     }
 
     /// Sends the held messages that a sync has opened.
@@ -122,6 +137,13 @@ impl EffectQueue {
                     }
                 }
                 self.push(replica, Effect::Request(audience, ask));
+            }
+            Outgoing::Vote => {
+                let synced = replica.safety().wal().synced().0;
+                if let Some(vote) = self.votes.pop_front_if(|vote| vote.is_covered_by(synced)) {
+                    let (connection, answer) = vote.sign(synced);
+                    self.push(replica, Effect::Reply(connection, answer));
+                }
             }
             Outgoing::Other(effect) => self.push(replica, effect),
         }

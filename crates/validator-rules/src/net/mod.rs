@@ -5,6 +5,7 @@
 //! message is a [`RelayedMessage`]. Relayed messages are signed in both directions, so a relay can drop or repeat them, and nothing else.
 
 mod effects;
+mod held_vote;
 mod long_answers;
 mod relays;
 mod unanswered;
@@ -18,12 +19,17 @@ use super::{
     tuning::{SYNC_INTERVAL, anchor::TOUCH_INTERVAL, net::SILENCE},
 };
 use effects::{EffectQueue, Outgoing, Size};
+pub use held_vote::HeldVote;
+use held_vote::vote_reply;
 use lantern_core::{LONGEST_WAIT, SILENT_AFTER};
 use lantern_protocol::{
     Signed, ValidatorId, decode,
-    wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestError, RequestFrame},
+    wire::{
+        RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestError, RequestFrame,
+        VoteRefusal,
+    },
 };
-use lantern_safety::{Duration, Instant, Pending};
+use lantern_safety::{Consent, Duration, Instant, Pending};
 pub(crate) use long_answers::LongAnswers;
 use relays::Relays;
 use std::{cell::LazyCell, collections::BTreeSet};
@@ -216,6 +222,32 @@ impl Net {
             self.queue
                 .send_when_durable(replica, outgoing, Size { messages: 1, bytes });
         }
+    }
+
+    /// Replies with a vote, once it can be opened. Payments wait for a gateway's, so the driver may [take](Self::take_vote) that.
+    pub fn reply_with_vote(
+        &mut self,
+        replica: &Replica,
+        to: Return,
+        consent: Pending<Consent>,
+        refusals: Vec<VoteRefusal>,
+    ) {
+        let is_gateways = matches!(to.source, Source::Gateway(_)) && to.relayed.is_none();
+        if !is_gateways || replica.safety().wal().is_anchored() {
+            return self.reply_pending(replica, to, consent.map_with(refusals, vote_reply));
+        }
+        let bytes = size_of::<HeldVote>() + payload_bytes(&refusals);
+        let vote = HeldVote {
+            connection: to.connection,
+            id: to.id,
+            consent,
+            refusals,
+        };
+        (self.queue).hold_vote(replica, vote, Size { messages: 1, bytes });
+    }
+
+    pub fn take_vote(&mut self) -> Option<HeldVote> {
+        self.queue.take_vote()
     }
 
     /// Replies with something that is drawn only from what is already durable.
