@@ -361,8 +361,10 @@ impl Gateway {
 
     /// Puts those who are sent one request in the order in which to send it: the farthest first. Its copies share the gateway's
     /// link and cores, so the last leaves some milliseconds after the first, and only near validators have those to spare.
+    /// Those whose votes make no receipts go after all of them, however far they are or claim to be.
     pub fn order_for_sending(&self, to: &mut [ValidatorId]) {
-        to.sort_by_cached_key(|&validator| std::cmp::Reverse(self.context.peers.delay(validator)));
+        let (peers, now) = (&self.context.peers, self.context.now);
+        to.sort_by_cached_key(|&id| std::cmp::Reverse((peers.helps(id, now), peers.delay(id))));
     }
 
     /// Leaves in `transfers` only those whose signatures are worth checking. One that is in the pool already, or

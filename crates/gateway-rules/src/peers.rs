@@ -225,12 +225,15 @@ impl Peers {
         }
     }
 
+    /// Whether its votes have lately made receipts, and refused little.
+    pub fn helps(&self, validator: ValidatorId, now: Instant) -> bool {
+        let peer = self.peer(validator);
+        !peer.down && peer.was_useful && peer.helped.is_some_and(|at| now < at + PROMPT)
+    }
+
     pub fn helpers(&self, now: Instant) -> Vec<Helper> {
-        let helps = |peer: &Peer| {
-            !peer.down && peer.was_useful && peer.helped.is_some_and(|at| now < at + PROMPT)
-        };
         ((0..).zip(&self.peers))
-            .filter(|(_, peer)| helps(peer))
+            .filter(|&(id, _)| self.helps(id, now))
             .filter_map(|(id, peer)| {
                 let round_trip = peer.least_round_trip?;
                 Some(Helper {

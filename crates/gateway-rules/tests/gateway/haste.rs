@@ -70,6 +70,19 @@ fn the_farthest_validators_are_sent_a_request_first() {
     assert_eq!(to, [3, 2, 1]);
 }
 
+/// Z7360.
+#[test]
+fn a_far_liar_is_sent_a_request_after_those_whose_votes_are_needed() {
+    let mut world = World::new(4, 2);
+    world.round_trips.copy_from_slice(&[220, 2, 140, 200]);
+    world.cast(0..1, Role::Refuser);
+    world.run(11_000);
+    pay_beside_a_busy_sender(&mut world, 0..100);
+    let mut to = [0, 1, 2, 3];
+    world.gateways[0].order_for_sending(&mut to);
+    assert_eq!(to, [3, 2, 1, 0]);
+}
+
 #[test]
 fn a_pause_of_a_needed_validator_slows_no_later_payment() {
     let mut world = wide_area();
