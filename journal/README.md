@@ -200,6 +200,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [The wallet's own time](decisions/the-wallets-own-time.md) | The platform checks signatures first, and the read comes before the payer confirms. | Holds |
 | [Safe defaults](decisions/safe-defaults.md) | A setting that is left out never chooses the unsafe way. Vouches are off. | Holds |
 | [Our own verifier](decisions/own-verifier.md) | A guarded kernel for AVX-512 IFMA checks signatures by default. | Holds |
+| [What a signature costs](decisions/what-a-signature-costs.md) | Validators' keys have tables, and the kernel also runs with AVX2. With IFMA it is near its limit. | Holds |
 | [An emulated wide area](decisions/an-emulated-wide-area.md) | The lab delays and loses real packets, and times real SDK wallets and merchants. | Holds |
 | [The shop's last wrong answers](decisions/the-shops-last-wrong-answers.md) | A real network needs the send log in a table. The shop says when it does not know. | Holds |
 | [Call-offs](decisions/call-offs.md) | A payout is `cancelled` only once a transfer that names it is on the ledger. | Holds |

@@ -1128,6 +1128,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5915](Z5915-small-faults-of-the-pages.md) | 3 | The explorer counts a shop's payments to itself in its totals, and the dashboard has four smaller faults | Open |
 | [Z5702](Z5702-an-old-transaction-slows-every-write.md) | 3 | Whatever keeps PostgreSQL from cleaning old rows slows each of a shop's writes | Open |
 | [Z5701](Z5701-are-the-hiccups-our-own.md) | 3 | The thread that touches memory ahead may cause a machine's hiccups | Open |
+| [Z7380](Z7380-a-lone-vote-costs-31-microseconds.md) | 3 | A gateway spends half of its link threads on checking votes | Fixed |
+| [Z7381](Z7381-no-kernel-without-ifma.md) | 3 | A processor with only AVX2 leaves every signature to the slow library | Fixed |
 | [Z6010](Z6010-four-small-leads.md) | 3 | Four small leads from a review of the design | Partly fixed |
 | [Z7070](Z7070-a-restore-brings-back-a-removed-screen.md) | 2 | A restore brings back a screen that was removed, and nothing is credited or paid | Partly fixed |
 | [Z7071](Z7071-a-snapshot-changes-an-ended-statement.md) | 1 | After a snapshot of the shop's machine, an ended statement changes, with status 200 | Partly fixed |

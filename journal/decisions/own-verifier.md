@@ -1,6 +1,6 @@
 # Our own verifier
 
-> 2027-01-10, `f2af993e`. **Holds.**
+> 2027-01-10, `f2af993e`. **Holds.** [It has since gained tables, and lanes for AVX2](what-a-signature-costs.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 //! Checks Ed25519 signatures in batches, under the rules of ZIP-215, with AVX-512 IFMA or with AVX2. It sees only public data.
 //!
 //! A fault here would be common to every validator, so nothing uses the [`Kernel`] but through the functions here, which guard it.
-//! `journal/decisions/own-verifier.md` has the measurements, and what else was tried.
+//! `journal/decisions/own-verifier.md` and `what-a-signature-costs.md` have the measurements, and what else was tried.
 //!
 //! To review it, read downwards:
 //!
