@@ -20,6 +20,17 @@ fn a_vote_cannot_be_opened_until_its_record_is_durable() {
 }
 
 #[test]
+fn the_thread_that_syncs_opens_a_vote_only_past_its_record() {
+    let mut node = Node::voting();
+    let signed = batch(node.now.wall, &[alice(0, 1)]);
+    let voted = node.safety.vote(node.now, &signed, &mut node.hints);
+    let (vote, accepted) = voted.unwrap();
+
+    let vote = vote.release_at(accepted.record.unwrap()).unwrap_err();
+    assert!(vote.release_at(node.safety.wal().end()).is_ok());
+}
+
+#[test]
 fn a_repeated_vote_waits_for_the_first_ones_record() {
     let mut node = Node::voting();
     node.vote(&[alice(0, 1)]);
