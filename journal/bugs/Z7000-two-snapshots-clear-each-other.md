@@ -21,11 +21,11 @@ A voter in life 0 has no claim, so a paused one looks like a doubter that has ye
 
 ## What it cost
 
-Validators with no anchors that are paused for 8 s together, or whose clocks jump so far, need an answer from every peer once they and the silent number `f + 2`: [Z7091](Z7091-two-pauses-beside-f-dark.md). We first wrote that it takes over `f` paused, which was wrong. Beside a dark one, that takes `lantern trust`, as after a reboot. A test had demanded the opposite. Nothing was added to a payment's path.
+Validators with no anchors that are paused for 8 s together, or whose clocks jump so far, need an answer from every peer that they were in touch with, once they and the silent number `f + 2`: [Z7091](Z7091-two-pauses-beside-f-dark.md). We first wrote that it takes over `f` paused, which was wrong. Beside a dark one, that takes `lantern trust`, as after a reboot. A test had demanded the opposite. Nothing was added to a payment's path.
 
 ## What is left
 
-[V1a](V1a-a-witness-vouches-for-an-old-disk.md): liars can clear a snapshot, and so can peers that all missed the payment. A snapshot that is killed before it has logged its pause is an exact image. Peers on 0.3.0 still answer as voters.
+[V1a](V1a-a-witness-vouches-for-an-old-disk.md): liars can clear a snapshot, and so can peers that all missed the payment, or each other if the witnesses were [silent before as well](Z7091-two-pauses-beside-f-dark.md#what-it-gives-up). A snapshot that is killed before it has logged its pause is an exact image. Peers on 0.3.0 still answer as voters.
 
 ## Tests
 

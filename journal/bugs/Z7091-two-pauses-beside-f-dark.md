@@ -1,6 +1,6 @@
 # Z7091: With no anchors, two pauses beside `f` dark validators stop payments
 
-> 2027-01-10, `f922fd59`. Rank 2. **Open.** It is the price of the fix of [Z7000](Z7000-two-snapshots-clear-each-other.md), and breaks B7, R1 and N3.
+> 2027-01-10, `f922fd59`. Rank 2. **Partly fixed.** It is the price of the fix of [Z7000](Z7000-two-snapshots-clear-each-other.md), and breaks B7, R1 and N3.
 
 **Found by** a model, as that fix's second reader, on real processes.
 
@@ -14,12 +14,29 @@ A paused process may be a snapshot, so it vouches for nothing. `has_denials` nee
 
 A load of the store, or any other work that took over 8 s, used to count as a pause too: [Z7400](Z7400-own-work-counts-as-a-pause.md).
 
-## Why it is open
+## The fix
 
-To all in reach, the two look like the snapshots of Z7000, whose only witness is among the silent. Undoing that fix would bring back a second receipt, which is worse. Anchors avoid both.
+It stopped the scenario `freeze` for good: three of five are paused for 8 s, beside two that never started.
 
-The documents are corrected, and `/ready` now says what it waits for, and names `lantern trust`. Neither is a fix.
+A paused voter now also resumes once **every peer that it was in touch with before the pause** has answered, at whatever stage, if those make a quorum with it. Z7000's witness was in touch, so those snapshots still wait. A dark validator was not.
 
-## Test
+| Choice | Why |
+|---|---|
+| In touch means heard within 10 s of the last time that a quorum was | Counted back from the pause, a process that was cut off would be in touch with nobody. And the last of several staggered pauses would lack a quorum |
+| 10 s, and not only while a link is open | A backup that takes snapshots of several machines stuns each for a moment, and their links drop |
+| Nothing that is heard after a pause counts until peers have cleared it | A second pause would else drop the witness |
+| It outlives a load of the store, and not a restart | No format changes. One that restarts meanwhile waits for the others to resume |
 
-`two_that_were_paused_beside_f_dark_resume`, in [`traps/pauses.rs`](../../crates/sim/tests/traps/pauses.rs), is expected to fail.
+## What it gives up
+
+Over `f` snapshots and liars together can clear each other, if every signer that remembers was silent to one snapshot for 10 s before it was taken, and is silent again once it is resumed.
+No design that resumes after plain pauses beside dark validators can do better. To all in reach, those are the same messages and clocks, as in [V1a's proof](V1a-a-witness-vouches-for-an-old-disk.md). Anchors avoid it.
+
+## What is left
+
+A peer that dies during the pause or in the 10 s before, or a liar that falls silent then, still stops payments as above. One that dies as the pause begins looks exactly like Z7000's witness, and a second receipt is worse. `/ready` says what it waits for, and names `lantern trust`.
+
+## Tests
+
+In [`traps/pauses.rs`](../../crates/sim/tests/traps/pauses.rs): `any_number_that_were_paused_beside_f_long_dark_resume`, and `a_second_pause_or_being_cut_off_drops_no_witness`. The planted bugs are `a-snapshot-waits-for-nobody-in-touch` and `a-snapshot-renews-whom-it-is-in-touch-with`.
+`two_that_were_paused_beside_f_dark_resume` shows what is left, and is expected to fail. [The model](../../crates/model/src/snapshots.rs) has the rule, and shows what it gives up as `NoWitnessInTouch`.

@@ -2,6 +2,8 @@
 //!
 //! An honest signer that has not gone back has followed the others further, and exposes any snapshot that hears it. So the attacker
 //! keeps those silent. The other validators know nothing, and may have been paused too.
+//!
+//! One such signer was in touch with the snapshots when they were taken. The others may all have been silent then too.
 
 use crate::{
     Finding,
@@ -17,6 +19,10 @@ pub enum Flaw {
     RestartEndsThePause,
     /// `f` of the signers lie (V1a).
     Liars,
+    /// One that is restarted meanwhile is in touch with whomever it has heard since.
+    RestartRenewsTouch,
+    /// Every signer that remembers was silent before the snapshots too, as a dark validator is (Z7091).
+    NoWitnessInTouch,
 }
 
 /// How many validators there are, and the flaw.
@@ -59,7 +65,14 @@ impl Case {
             _ => self.1 == Some(Flaw::AnswersAsAVoter),
         });
         let reports = (self.0 + self.faults()) / 2 + 1;
-        sure.count() + reports >= self.0 + self.faults() && heard.count() + 1 >= self.quorum()
+        let have_all_in_touch_answered = match seats[me] {
+            Seat::RestartedSnapshot => self.1 == Some(Flaw::RestartRenewsTouch),
+            Seat::Snapshot => self.1 == Some(Flaw::NoWitnessInTouch),
+            // It has forgotten nothing, so the attacker may as well have it cleared.
+            _ => true,
+        };
+        (have_all_in_touch_answered || sure.count() + reports >= self.0 + self.faults())
+            && heard.count() + 1 >= self.quorum()
     }
 }
 

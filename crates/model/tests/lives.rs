@@ -85,7 +85,13 @@ fn snapshots_do_not_clear_each_other_unless_liars_help() {
     for size in 4..=7 {
         holds(Case(size, None).attack());
     }
-    for flaw in [AnswersAsAVoter, RestartEndsThePause, Liars] {
+    for flaw in [
+        AnswersAsAVoter,
+        RestartEndsThePause,
+        Liars,
+        RestartRenewsTouch,
+        NoWitnessInTouch,
+    ] {
         breaks(flaw, Case(4, Some(flaw)).attack());
     }
 }

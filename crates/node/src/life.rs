@@ -55,8 +55,8 @@ impl Wait {
         let short = format!("it needs a new life, and only {voters} other validators vote");
         Some(match self.stage {
             LifeStage::Restarting | LifeStage::Voting if self.was_paused => {
-                "it was paused, and asks its peers whether it is an old snapshot. If several were paused, every other must \
-                 answer. If one will not return, and this machine has certainly not gone back, stop it, run `lantern trust`, \
+                "it was paused, and asks its peers whether it is an old snapshot. If several were paused, all that it heard \
+                 before must answer. If one will not return, and this machine has certainly not gone back, stop it, run `lantern trust`, \
                  and start it"
                     .into()
             }

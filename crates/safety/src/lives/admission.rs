@@ -12,6 +12,8 @@
 //! With no anchor, a long *pause* is a break, since a resumed snapshot of memory looks like one. Until peers have answered, the process
 //! signs nothing, and answers as one that doubts, so that snapshots cannot clear each other. A restart changes none of that. Any peer
 //! that has followed its log further then exposes it. A claim that is not yet admitted ends at a pause, as at a restart.
+//! Processes that were paused together must not wait for a dark peer. So it is also enough that all answer with whom it was *in touch*
+//! before the pause, if those make a quorum. That misses only a witness that was silent both before and after, as a dark one is.
 //! With an anchor, no clock is needed. It answers a survey as one that doubts, unless that has confirmed a round since the question came.
 //!
 //! # Why b and c are safe
@@ -53,6 +55,8 @@ pub(super) struct Admission {
     is_after_break: bool,
     /// If that was a pause: the end of the durable log by then.
     paused_at: Option<Position>,
+    /// And the peers that it was in touch with before.
+    in_touch: Vec<ValidatorId>,
 }
 
 impl Admission {
@@ -240,14 +244,28 @@ impl Safety {
         let meets_reporters = sure + reports_needed(network) >= network.size() + network.faults();
         (meets_reporters && denials.len() + 1 >= network.quorum())
             || denials.len() + 1 == network.size()
+            || self.have_all_in_touch_answered()
+    }
+
+    fn have_all_in_touch_answered(&self) -> bool {
+        let Admission {
+            denials, in_touch, ..
+        } = &self.lives.admission;
+        self.paused_at().is_some()
+            && self.life_stage() == LifeStage::Voting
+            && in_touch.len() + 1 >= self.network.quorum()
+            && in_touch.iter().all(|peer| denials.contains_key(peer))
     }
 
     /// Its hold on the anchor has had a break, or it has none and was paused. No vote leaves until it [has denials](Self::has_denials) again.
-    pub fn await_denials(&mut self, now: Now) {
+    ///
+    /// `in_touch` are the peers that it last heard. Nothing that it has heard since an unanswered pause may change those.
+    pub fn await_denials(&mut self, now: Now, in_touch: Vec<ValidatorId>) {
         let end = (!self.wal.is_anchored()).then(|| self.synced_position());
         let admission = &mut self.lives.admission;
         (admission.is_after_break, admission.denials) = (true, BTreeMap::new());
         admission.paused_at = admission.paused_at.or(end);
+        admission.in_touch = in_touch;
         if end.is_some() {
             self.log_pause();
             self.part_from_original(now);

@@ -166,7 +166,60 @@ fn more_than_f_that_were_paused_wait_for_a_dark_validator_or_their_operators_wor
     bob_pays(&mut cluster, HONEST);
 }
 
-/// Bug Z7091.
+/// Bug Z7091, as in the scenario `freeze`. Their pauses begin together, or one after another.
+#[test]
+fn any_number_that_were_paused_beside_f_long_dark_resume() {
+    for (paused, apart) in [(2, 0), (3, 0), (5, 0), (3, 15_000)] {
+        let mut cluster = Cluster::new(Founding::new(7, &[100, 0, 0], Parameters::default()));
+        (5..7).for_each(|id| cluster.crash(id));
+        cluster.run(12_000);
+        let end = cluster.now() + 60_000;
+        for id in 0..paused {
+            cluster.pause(id, end - cluster.now());
+            cluster.run(apart);
+        }
+        cluster.run(end + 200 - cluster.now());
+        assert_eq!(cluster.count(paused - 1, Event::Paused), 1);
+        let payment = cluster.founding.transfer(ALICE, 0, SHOP, 1);
+        cluster.pay(payment, &[0, 1, 2, 3, 4]);
+    }
+}
+
+/// As in Z7000. But the snapshots are taken while cut off, or are paused again once they have heard a quorum, perhaps after a restart.
+#[test]
+fn a_second_pause_or_being_cut_off_drops_no_witness() {
+    for (cut_off_for, restarts) in [(0, false), (0, true), (30_000, false)] {
+        let mut cluster = honest_cluster();
+        cluster.run(1_000);
+        scatter(&mut cluster);
+        cluster.mend(0, 1);
+        cluster.run(cut_off_for);
+        let images = [0, 1].map(|id| cluster.image(id));
+        cluster.heal();
+        cluster.isolate(3);
+        cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 100), HONEST);
+        cluster.run(60_000);
+
+        scatter(&mut cluster);
+        for (id, image) in (0..).zip(images) {
+            cluster.resume_image(id, image);
+            cluster.run(1_000);
+            if restarts {
+                cluster.crash(id);
+                cluster.start(id);
+            }
+        }
+        for (one, other) in [(0, 1), (0, 3), (1, 3)] {
+            cluster.mend(one, other);
+        }
+        cluster.run(15_000);
+        pause_together(&mut cluster, &[0, 1]);
+        cluster.run(5_000);
+        assert!(!spends_again(&mut cluster, &[0, 1, 3], &[]));
+    }
+}
+
+/// What is left of Z7091: the dark ones fall silent only just before the pause.
 #[test]
 #[should_panic(expected = "they wait for the dark ones")]
 fn two_that_were_paused_beside_f_dark_resume() {

@@ -49,9 +49,10 @@ impl Replica {
         self.safety.resume_life(kept);
     }
 
-    pub fn await_denials(&mut self) {
+    pub fn await_denials(&mut self, in_touch: Vec<ValidatorId>) {
         let wall = self.own_clock();
-        self.safety.await_denials(Now { wall, ..self.now });
+        self.safety
+            .await_denials(Now { wall, ..self.now }, in_touch);
     }
 
     pub fn begin_round_among(&mut self, members: BTreeMap<ValidatorId, Option<Signed<Life>>>) {
