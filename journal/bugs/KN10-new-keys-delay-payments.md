@@ -1,9 +1,13 @@
 # KN10: While 33 keys changed at full size, p99 was 21 s
 
-> 2027-01-10, `6b8a55a2`. Rank 2. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 2. **Partly fixed.**
 
-**Found by** a model that read the journal and the code of 0.3.0, and ran nothing.
+**Found by** a model that read the journal and the code of 0.3.0, and ran nothing. Another, as a developer, showed it among 16, where the worst ten seconds had a p99 of up to 6.8 s.
 
-It has not been traced. A closing committee voids every batch at once, so a grace may help. About 9 s of a newcomer's wait was [Z5404](Z5404-the-grace-follows-the-catching-up.md).
+**The cause.** Gateways counted on the votes of newcomers that were still catching up. So beside a bare quorum, refused runs waited for seconds, and late batches went to every newcomer again. The closing of the committee costs under a second.
 
-No fix has been tried, and no test shows it.
+**The fix.** A round leaves such validators out. [The decision's page](../decisions/paying-beside-newcomers.md) has the measurements, and the cost.
+
+**What is left.** That this was the cause at full size is an inference. There each successor also shared a machine with a voter, and [a dip was treated as an overload](Z5500-a-dip-is-treated-as-an-overload.md).
+
+**Tests.** `refused_runs_do_not_wait_for_a_newcomers_vote` and `a_newcomer_gets_no_batch_or_certificate_until_it_votes`, in `gateway-rules/tests/gateway/keys.rs`.

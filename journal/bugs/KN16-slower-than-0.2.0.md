@@ -4,9 +4,9 @@
 
 **Found by** a model that measured the limits of 0.3.0.
 
-The tester called its cause Z5506.
+**The cause is that vouches are off by default,** so every validator checks every signature. The tester called that Z5506. We had suspected the pacing of batches.
 
-SIGNATURES=conservative lantern-lab bench --validators 10 --faulty 3:dark --wallets 1000000 --rate 42000 --seconds 8
+    SIGNATURES=conservative lantern-lab bench --validators 10 --faulty 3:dark --wallets 1000000 --rate 42000 --seconds 8
 
 In 0.2.0, validators took a fifth of the transfers on vouches. Runs marked * met other load.
 
@@ -21,4 +21,4 @@ So it is the price of a safe default, and not the pacing.
 
 **The gateways' cost is partly the pacing** (`dca3d35f`). On the emulator among 16, 0.2.0 took 58; 69; 62 µs, and 0.3.0 took 69; 82; 74. With `INTERVAL=25` it took **73;** 73; 67, and batched 1.45 for each payment, not 1.60. The closer batches save about 6 ms at the median. I saw 19%, and not 31. With slow signatures my cores were full, and all three cost the same.
 
-No fix has landed, and no test in CI shows it.
+Vouches stay off, so there is no fix but cheaper signatures. No test in CI shows it.

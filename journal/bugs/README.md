@@ -1053,7 +1053,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [KN7](KN7-a-reboot-and-a-lost-disk-among-four.md) | 2 | One reboot and one lost disk among four wait for an operator, though all answer | Open |
 | [KN8](KN8-a-damaged-record-is-listed-and-never-served.md) | 2 | A damaged record from before a private snapshot may be listed and never served | Open |
 | [KN9](KN9-starved-validators-never-recovered.md) | 2 | With a fourteenth of a core for each validator, a network never recovered | Open |
-| [KN10](KN10-new-keys-delay-payments.md) | 2 | While 33 keys changed at full size, p99 was 21 s | Open |
+| [KN10](KN10-new-keys-delay-payments.md) | 2 | While 33 keys changed at full size, p99 was 21 s | Partly fixed |
 | [KN14](KN14-liars-shorten-a-rosters-turn.md) | 3 | Liars can shorten the turn in which a quorum must sign a roster to seconds | Open |
 | [KN18](KN18-what-a-change-of-keys-leaves-behind.md) | 3 | A folder with only the genesis reaches no validator once all keys have changed, and a newcomer inherits `shun` | Open |
 | [KN11](KN11-liars-feeds-stop-votes.md) | 2 | Liars' feeds can fill a log between two checkpoints, with no withholder | Open |
