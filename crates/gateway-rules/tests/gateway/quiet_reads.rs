@@ -30,7 +30,11 @@ fn ask(world: &mut World, count: u64) {
                 call,
             },
         );
-        world.gateways[0].handle(now, input);
+        // Only the last is followed by a tick, so that they share a read.
+        match ticket + 1 < count {
+            true => world.gateways[0].handle(now, input),
+            false => world.input(0, input),
+        }
     }
     world.run(1);
 }
