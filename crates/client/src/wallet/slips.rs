@@ -179,6 +179,10 @@ impl Wallet {
 
         let (payment, sender) = (payment.clone(), self.address());
         self.transact(move |books| {
+            // Another process may have signed it since.
+            if lookup(&books, &payment)?.is_some() {
+                return Ok(());
+            }
             let (keys, wanted) = (
                 books.keys_paying(payment.recipient, payment.amount)?,
                 folded(&key),

@@ -309,3 +309,17 @@ async fn closed_lane_does_not_pay_an_id_again(reads_ahead: bool) {
     let times = amounts(&fake).into_iter().filter(|it| *it == 20).count();
     assert_eq!(times, 1, "the rent was paid twice");
 }
+
+/// Bug Z7321.
+#[tokio::test]
+async fn an_id_that_is_signed_during_its_own_check_is_not_taken_for_another_spelling() {
+    use futures_util::{FutureExt as _, future::maybe_done};
+    let (_, phone, _) = Device::pair().await;
+    let (wallet, key) = (phone.open().await, Some("rent".into()));
+    let rent = [Payment { key, ..plain(20) }.stamped(wallet.address())];
+    let mut check = Box::pin(maybe_done(wallet.check_spelling(&rent[0])));
+    check.as_mut().now_or_never();
+    wallet.sign(&rent).await.unwrap();
+    check.as_mut().await;
+    check.as_mut().take_output().unwrap().unwrap();
+}
