@@ -168,6 +168,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [A prompt feed](decisions/a-prompt-feed.md) | Gateways show their own receipts at once, and ask a near supplier. Finishing sooner lost. | Holds |
 | [Paying with no read](decisions/paying-with-no-read.md) | A wallet that is alone signs on its last proof, after a glance at the nearest validators. Orders must still read, or be prepared. | Holds |
 | [Quiet reads](decisions/quiet-reads.md) | Before an order is paid, a quorum confirms in one round that its slot is free. Only credits need two. | Holds |
+| [Cheaper reads](decisions/cheaper-reads.md) | A read waits for a busy account batch by batch, and a push is built once and sent by another thread. | Holds |
 | [Timing the tap](decisions/timing-the-tap.md) | Shipped wallets are timed with their reads, and a missed payment fails a run. | Holds |
 | [The simulator: a hundred thousand seeds, and proof that they can fail](decisions/simulator.md) | Making a seed cheap, and planting bugs to show that it can fail. | Holds |
 | [Checking every state at n = 4](decisions/model-check.md) | What made the model small enough, and what it leaves out. | Holds |

@@ -1039,7 +1039,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7041](Z7041-an-absent-vault-keeps-the-unit-down.md) | 2 | A packaged validator stays down if it starts while its vault's volume is away | Fixed |
 | [Z5500](Z5500-a-dip-is-treated-as-an-overload.md) | 2 | A dip of a few seconds in one validator is treated as an overload, so payments wait twice as long, or more | Open |
 | [Z5704](Z5704-split-breaks-p5.md) | 2 | The scenario `split` breaks P5 | Open |
-| [Z5501](Z5501-half-the-rules-thread-does-other-work.md) | 2 | Reads take a quarter of a slow validator's capacity | Open |
+| [Z5501](Z5501-half-the-rules-thread-does-other-work.md) | 2 | Reads take a quarter of a slow validator's capacity | Partly fixed |
 | [Z5503](Z5503-finishing-has-no-share.md) | 2 | Under attack, finishing takes up to a third of a slow validator's capacity | Open |
 | [Z5502](Z5502-far-gateways-wait-longest.md) | 3 | After a dip, far gateways and busy senders wait longest | Open |
 | [Z5504](Z5504-a-strangers-batch-is-checked-and-refused.md) | 3 | A stranger's batch is verified before it is refused | Fixed |
@@ -1141,3 +1141,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7085](Z7085-plain-payments-starve-a-marker.md) | 2 | Another process's plain payments starve a payment with a marker | Fixed |
 | [Z7089](Z7089-a-store-put-back-in-place-keeps-an-approval.md) | 3 | A store that is copied back over itself, on a quiet network, brings back a revoked approval | Open |
 | [Z7320](Z7320-a-tap-waits-for-two-rounds.md) | 2 | A tap waits for both rounds of a read | Fixed |
+| [Z7321](Z7321-an-id-is-taken-for-its-own-slip.md) | 3 | An id is taken for another spelling of itself | Fixed |

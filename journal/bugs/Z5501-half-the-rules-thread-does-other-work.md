@@ -1,6 +1,6 @@
 # Z5501: Reads take a quarter of a slow validator's capacity
 
-> 2027-01-10, `6b8a55a2`. Rank 2. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 2. **Partly fixed.**
 
 **Found by** a model that measured the limits of 0.3.0.
 
@@ -27,4 +27,6 @@ Only the first two are needed for votes, since a sender's next run needs the las
 
 These runs are of ten cores of a busy machine. `slow.py` is the tester's rig, which takes slices of a core from validator 0 of the lab. `W` is a wide-area scenario under it, `S` is `solo` at 150,000 a second, and `A` is seven validators of which two are `worst`. The switches were a trial patch.
 
-No fix has landed, and no test in CI shows it.
+**The fix.** [A busy account is waited for batch by batch, and a push is built once and sent by another thread](../decisions/cheaper-reads.md). A payer's own read is [a quiet one](../decisions/quiet-reads.md), which needs neither. `traps/busy_accounts.rs` counts both.
+
+**What is left.** Round two, its signatures, and taking in peers' pushes are still on that thread. No test in CI shows that.

@@ -47,3 +47,33 @@ The simulator's seeded worlds make no quiet reads, since a new message would cha
 
 **The wire.** A validator of 0.3.0 leaves a link unread for 100 ms after each request that it does not know. By [the rule for formats](../../docs/releases.md#changing-a-format), a new request would wait for a second release. But a wallet can do without this one.
 So 0.4.0 offers wires 7 and 6, and a gateway sends it only on links that agreed on 7. With fewer than a quorum of those it answers null at once, which costs a payer one near round trip. We did not go by a validator's stated build, since a link's version is exact.
+
+## What it gained
+
+    lantern-lab bench --wan --validators 16 --faulty 5:dark --gateways 4 --wallets 20000 --rate 200 --crash-rate 0.01 --sdk-wallets 20 --reads 40 --seconds 9
+
+Three runs each, in turn, on eight cores of a shared Zen 5 with IFMA. Only 0.3.0 had LTO. A run has about 35 taps, so the second figure is the slowest. Times are in ms.
+
+| Median / slowest | 0.3.0 | `fad04b55` | With quiet reads |
+|---|---|---|---|
+| **A tap** | 471 / 569; 508 / 542; 492 / 575 | 574 / 662; 533 / 607; 655 / 873 | **426 / 590; 385 / 528; 479 / 668** |
+| A signed transfer, to its payer | 219; 219; 232 | 250; 234; 266 | 240; 236; 248 |
+| From there to its merchant | 0; 4; 0 | 0; 2; 0 | 0; 0; 4 |
+| The rest: the read, and the outbox | 252; 285; 260 | 324; 297; 389 | **186; 150; 227** |
+| A whole read, by itself | 287; 287; 291 | 336; 295; 393 | 307; 287; 344 |
+
+So the read costs 140 to 160 ms less, and is now a round trip. The feed costs nothing. The lab's order names itself, so it pays no marker, and 0.4.0's wallet takes the same steps as 0.3.0's. Its builds were slower here in every row, which we put down to LTO, and did not check.
+With twice the gateways and five times the load, those cores were full, and a tap took 1,024 / 1,755, against 1,802 / 2,678 (the emulator fell behind) and 1,737 / 2,410. That is one run each.
+
+**Where it does not suit,** among four on one machine with no delay. These are one run each of `bench --validators 4 --faulty 1:dark --wallets 2000 --rate 100 --sdk-wallets 20 --seconds 6`, with real processes of both releases. None had a violation.
+
+| Wallet, gateway, validators | New, new, new | New, new, 0.3.0 | New, 0.3.0, new | New, 0.3.0, 0.3.0 | 0.3.0, new, new | All 0.3.0 |
+|---|---|---|---|---|---|---|
+| A tap: median / slowest | 31 / 59 | 55 / 94 | 56 / 92 | 57 / 94 | 55 / 82 | 51 / 97 |
+| A payment's p99 | 11 | 14 | 10 | 12 | 10 | 12 |
+
+## What stands in the way
+
+- A tap is two round trips to the farthest of the quorum, so 440 ms from Europe or Asia. One would need validators to refuse a payment whose lane has closed, which changes when they vote.
+- A wallet makes a whole read for its first payment, for 16 after a restore or another device's, and when it spends a credit that it has not read. `lantern pay` reads too, since it warns of a frozen recipient. A keyring's reads are shared, and unchanged.
+- A payment with both an id and a reference still pays a marker, which is a third round trip.

@@ -130,6 +130,16 @@ impl Connected {
     }
 }
 
+/// Sends one bulk `answer` to all of `peers`, but for any that is far over its share.
+pub(crate) fn answer_all(peers: &[Arc<Connected>], answer: &ReplyFrame) {
+    let frame = Frame::new(answer);
+    for peer in peers {
+        if let Some(grant) = (peer.payer.traffic).try_overdraw(peer.payer.identity, frame.size()) {
+            (peer.answers).push(Priority::Bulk, frame.clone(), Room { grant, _turn: None });
+        }
+    }
+}
+
 /// A lookup, on its way from the rules to a thread.
 pub(crate) struct Lookup {
     pub job: Job,

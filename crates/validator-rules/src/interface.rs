@@ -107,3 +107,12 @@ pub enum Effect {
     /// Count this, and perhaps log it.
     Event(Event),
 }
+
+/// One reply for many peers. It says only what is durable, and may overtake or follow any other.
+#[derive(Debug)]
+pub struct Push {
+    /// Their connections.
+    pub to: Vec<Connection>,
+    /// The reply.
+    pub frame: ReplyFrame,
+}

@@ -42,6 +42,7 @@ mod proposals;
 mod quiet;
 mod reading;
 mod undecided;
+mod unlisted;
 mod waits;
 
 pub(super) use reading::Wanted;
@@ -294,10 +295,11 @@ impl Reads {
     /// The locks that reads have waited for `since` a time, for the finisher: at `most` so many.
     pub fn take_stuck_locks(
         &mut self,
-        replica: &Replica,
+        replica: &mut Replica,
         since: Instant,
         most: usize,
     ) -> Vec<Slot> {
+        self.waits.list_old(replica, since);
         self.waits.take_stuck(since, replica.safety().locks(), most)
     }
 

@@ -12,7 +12,7 @@ use crate::{
     tuning::replica::{BATCH_OVERHEAD, MAX_BATCHED_TRANSFERS, MEAN_AGE_BALLAST},
 };
 use lantern_core::{BoundedMap, PROMPT, ROUND_LIFETIME};
-use lantern_protocol::{Address, Batch, Header, Slot, Transfer};
+use lantern_protocol::{Address, Batch, Header, Slot};
 use lantern_safety::{Accepted, Duration, Hasher, Instant, LogIndex, Rows};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -113,13 +113,13 @@ impl Batches {
             .filter_map(|(at, header)| Some((*at, self.get(header)?)))
     }
 
-    /// The transfers to `account` that recent locks may be on, from number `since` on, newest first, each with who brought it.
+    /// The leaves that pay `account` and that recent locks may be on, from number `since` on, newest first, each with who brought it.
     /// A stranger's transfers from it are there too, and rarely another. Each `None` stands for a step of work in vain.
     pub fn recent_locks(
         &self,
         account: &Address,
         since: Serial,
-    ) -> impl Iterator<Item = Option<(&Transfer, Source)>> {
+    ) -> impl Iterator<Item = Option<(&Arc<Batch>, u16, Source)>> {
         let mut last = None;
         self.paying.find(account, since).map(move |found| {
             let (stretch, leaf) = found?;
@@ -127,7 +127,7 @@ impl Batches {
                 last = Some((stretch, self.get(&stretch.header)));
             }
             let seen = last?.1.filter(|seen| !seen.recent.is_empty())?;
-            Some((&seen.batch.transfers()[leaf], stretch.source))
+            Some((&seen.batch, leaf, stretch.source))
         })
     }
 

@@ -99,7 +99,7 @@ impl Paying {
         &self,
         account: &Address,
         since: Serial,
-    ) -> impl Iterator<Item = Option<(&Stretch, usize)>> {
+    ) -> impl Iterator<Item = Option<(&Stretch, u16)>> {
         let (hash, since) = (self.hash(account), since.max(self.first));
         let mut serial = self.heads[hash as usize & (self.heads.len() - 1)];
         let mut after = self.stretches.len();
@@ -111,7 +111,7 @@ impl Paying {
                 if self.stretches[after - 1].first > own {
                     after = self.stretches.partition_point(|one| one.first <= own);
                 }
-                (&self.stretches[after - 1], entry.leaf.into())
+                (&self.stretches[after - 1], entry.leaf)
             }))
         })
     }

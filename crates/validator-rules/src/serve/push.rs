@@ -3,18 +3,21 @@
 //! Each of them must reach that barrier before it answers the read. By polling, that would take up to two more round trips.
 //! A listed gateway's barriers go along, so that peers need not wait for the gateway to pass those on either.
 //!
+//! Nearly all peers are due the same page. So it is built once for them, and a driver may leave the sending to another thread.
+//!
 //! A push only saves time. A peer that misses one polls, which also sets right where the next push begins. Only a peer that keeps
 //! polling gets any, so one that has stopped reading cannot make them pile up. But its polls may wait here for seconds, behind its batches.
 
 use crate::{
     caller::Return,
+    interface::{Effect, Push},
     net::Net,
     replica::Replica,
     tuning::follow::{LONGEST_POLL_TIMEOUT, push_interval},
 };
 use lantern_protocol::{
     PartBarrier, Position, ValidatorId,
-    wire::{Page, Pushed, Reply},
+    wire::{Page, Pushed, Reply, ReplyFrame},
 };
 use lantern_safety::Instant;
 use std::collections::BTreeMap;
@@ -32,6 +35,8 @@ struct Subscriber {
 pub(crate) struct Pusher {
     subscribers: BTreeMap<ValidatorId, Subscriber>,
     next_at: Instant,
+    /// What the driver has yet to take.
+    outgoing: Vec<Push>,
 }
 
 impl Pusher {
@@ -49,7 +54,7 @@ impl Pusher {
             self.subscribers.remove(&peer);
             if reaches_the_end(&page) {
                 let subscriber = Subscriber {
-                    to: Return { id: 0, ..to },
+                    to,
                     polled_at: replica.now().steady,
                     checkpoint,
                     listed: page.until,
@@ -65,40 +70,60 @@ impl Pusher {
     }
 
     /// Sends every subscriber its next page, with `barriers` that are durable.
-    pub fn push(
-        &mut self,
-        replica: &mut Replica,
-        net: &mut Net,
-        barriers: Vec<(u64, PartBarrier)>,
-    ) {
+    pub fn push(&mut self, replica: &mut Replica, barriers: Vec<(u64, PartBarrier)>) {
         let now = replica.now().steady;
         self.next_at = now + push_interval(replica.network().size());
         let (whole, parts): (Vec<_>, Vec<_>) =
             (barriers.into_iter()).partition(|(_, part)| part.waiting.is_empty());
         let whole = Vec::from_iter(whole.into_iter().map(|(id, part)| (id, part.barrier)));
+
+        // For each place and checkpoint: where the next page ends, and its push, unless that would not reach the end.
+        let mut built = BTreeMap::new();
         self.subscribers.retain(|_, subscriber| {
-            let (from, checkpoint) = (subscriber.listed, subscriber.checkpoint);
-            let mut page = super::page(replica, subscriber.to, from, checkpoint);
-            if now >= subscriber.polled_at + LONGEST_POLL_TIMEOUT || !reaches_the_end(&page) {
+            if now >= subscriber.polled_at + LONGEST_POLL_TIMEOUT {
                 return false;
             }
-
-            // It would cost a quorum's signatures to check, and polls show it soon enough.
-            page.checkpoint = None;
-            subscriber.listed = page.until;
-            let pushed = Box::new(Pushed {
-                from,
-                checkpoint,
-                page,
-                barriers: whole.clone(),
+            let (from, checkpoint) = (subscriber.listed, subscriber.checkpoint);
+            let next = built.entry((from, checkpoint)).or_insert_with(|| {
+                let page = super::page(replica, subscriber.to, from, checkpoint);
+                let mut page = Some(page).filter(reaches_the_end)?;
+                // It would cost a quorum's signatures to check, and polls show it soon enough.
+                page.checkpoint = None;
+                let until = page.until;
+                let pushed = Box::new(Pushed {
+                    from,
+                    checkpoint,
+                    page,
+                    barriers: whole.clone(),
+                });
+                let reply = match parts.is_empty() {
+                    true => Reply::Pushed(pushed),
+                    false => Reply::PushedParts(pushed, parts.clone()),
+                };
+                let (to, frame) = (Vec::new(), ReplyFrame { id: 0, reply });
+                Some((until, Push { to, frame }))
             });
-            let reply = match parts.is_empty() {
-                true => Reply::Pushed(pushed),
-                false => Reply::PushedParts(pushed, parts.clone()),
+            let Some((until, push)) = next else {
+                return false;
             };
-            net.reply_at_once(replica, subscriber.to, reply);
+            subscriber.listed = *until;
+            push.to.push(subscriber.to.connection);
             true
         });
+        (self.outgoing).extend(built.into_values().flatten().map(|(_, push)| push));
+    }
+
+    pub fn take(&mut self) -> Option<Push> {
+        self.outgoing.pop()
+    }
+
+    /// One peer's copy of a push that the driver has not taken whole.
+    pub fn poll(&mut self) -> Option<Effect> {
+        let push = self.outgoing.last_mut()?;
+        let to = push.to.pop().expect("a push is for someone");
+        let frame = push.frame.clone();
+        self.outgoing.pop_if(|push| push.to.is_empty());
+        Some(Effect::Reply(to, frame))
     }
 }
 
