@@ -283,6 +283,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../ch
 | [An exchange, from the guides alone](runs/an-exchange-from-the-guides.md) | Each step's time at a thousand and a million accounts, and five finds. |
 | [0.3.0 beside earlier releases](runs/beside-earlier-releases.md) | Without IFMA it is well ahead of the first version, and no better than 0.2.0. |
 | [Where the time goes](runs/where-the-time-goes.md) | Full-size runs beside their limits, phase by phase. The tail is the slowest machine. |
+| [Full size, with 0.4.0 beside 0.3.0](runs/full-size-0.4.0.md) | Where the time goes before and after the work on hiccups, and what stands in the way. |
 | [Where the documents were weaker](runs/where-the-documents-were-weaker.md) | What became of each place where a document weakened a promise. |
 | [Checking the proofs again](runs/checking-the-proofs-again.md) | A model judged the proofs about old disks, send logs and held money: which parts are limits, and what would mend the rest. |
 | [Checking the proofs](runs/checking-the-proofs.md) | A model judged each claim that a bug cannot be fixed. |
