@@ -49,8 +49,8 @@ def weather(*rules):
 
 def like_the_internet():
     """Nodes use datagrams only with an address that does not look like loopback. These are still on `lo`, in our own namespace."""
-    NET[0] = "10.77"
-    subprocess.run("ip address add 10.77.0.1/16 dev lo".split(), check=True)
+    NET[0] = "10.91"
+    subprocess.run("ip address add 10.91.0.1/16 dev lo".split(), check=True)
     subprocess.run("ip link set lo mtu 1500 gso_max_size 1500 gso_max_segs 1".split(), check=True)
 
 

@@ -329,7 +329,7 @@ class Network:
 
 
 class Postgres:
-    """One server on "another machine": a network namespace of its own, at 10.77.0.2."""
+    """One server on "another machine": a network namespace of its own, at 10.91.0.2."""
 
     def __init__(self, *databases):
         import glob
@@ -340,8 +340,8 @@ class Postgres:
         within(5, lambda: os.readlink(f"/proc/{self.host.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 0.02)
         self.there = ["nsenter", "-t", str(self.host.pid), "-n"]
         subprocess.run(
-            f"ip link add pg0 type veth peer name eth0 netns {self.host.pid} && ip addr add 10.77.0.1/24 dev pg0 && ip link set pg0 up && "
-            f"{' '.join(self.there)} sh -c 'ip link set lo up; ip addr add 10.77.0.2/24 dev eth0; ip link set eth0 up'",
+            f"ip link add pg0 type veth peer name eth0 netns {self.host.pid} && ip addr add 10.91.0.1/24 dev pg0 && ip link set pg0 up && "
+            f"{' '.join(self.there)} sh -c 'ip link set lo up; ip addr add 10.91.0.2/24 dev eth0; ip link set eth0 up'",
             shell=True,
             check=True,
         )
@@ -356,7 +356,7 @@ class Postgres:
         with open(self.data / "postgresql.conf", "a") as file:
             file.write("listen_addresses='*'\nunix_socket_directories=''\nshared_buffers=16MB\n")
         with open(self.data / "pg_hba.conf", "a") as file:
-            file.write("host all all 10.77.0.0/24 trust\n")
+            file.write("host all all 10.91.0.0/24 trust\n")
         self.start()
         atexit.register(self.stop)
         for name in databases:
@@ -370,7 +370,7 @@ class Postgres:
         end(self.process, signal.SIGQUIT)
 
     def url(self, name):
-        return f"postgres://lantern@10.77.0.2/{name}?sslmode=disable"
+        return f"postgres://lantern@10.91.0.2/{name}?sslmode=disable"
 
     def sql(self, name, text):
         return subprocess.run([f"{self.tools}/psql", "-qAt", self.url(name), "-c", text], capture_output=True, text=True).stdout.strip()
