@@ -103,7 +103,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [A lock in one cache line](decisions/a-lock-in-one-line.md) | With quicker signing and reads, it took the rules' thread from about 0.9 to 0.6 µs in `solo`. | Partly holds |
 | [Memory that the host must find](decisions/fresh-memory.md) | The heap is touched ahead, the ledger is mapped again by all cores, and urgent threads have short slices. | Holds in `solo` |
 | [A thinner rules' thread](decisions/a-thinner-rules-thread.md) | Its stalls, what it spends on each batch, and why a transfer still takes 0.55 µs. | Partly holds |
-| [Votes leave from the log's thread](decisions/votes-leave-from-the-log.md) | A payment needs the rules' thread once, and what else each batch cost it. | Holds |
+| [Votes leave from the log's thread](decisions/votes-leave-from-the-log.md) | A payment needs the rules' thread once, and what else each batch cost it. | Partly holds |
 | [Vouching by plan](decisions/vouching-by-plan.md) | A gateway lets `f` validators wait for each vouch, and they do while they are short of cores. | Holds |
 
 ### The gateway

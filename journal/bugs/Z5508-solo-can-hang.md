@@ -12,3 +12,4 @@ The first guess, of two batches that fund each other, was wrong: a new wallet's 
 **Fix.** The pool keeps each sender's open transfers within its depth. That costs one lookup for each transfer of a sender that has others open.
 
 **Test:** `a_backlog_leaves_in_runs_no_longer_than_their_senders_depth`, in `lab/src/solo/pool.rs`.
+It failed without the fix. With 93% of the rules' core stolen for 8 s, five runs of five left payments unfinished before the fix, four of them with a patience of 8 s and one of 20. After it, two of two ended, and their slowest payment took 7.6 s.
