@@ -1137,6 +1137,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7073](Z7073-a-pruned-receipt-stops-screened-deposits.md) | 2 | With a screen, one pruned outgoing receipt stops every deposit | Fixed |
 | [Z7086](Z7086-a-crossed-out-status-is-paid.md) | 1 | A payout pays a row whose status is `❌ Approved` | Fixed |
 | [Z7087](Z7087-ignoring-one-column-ignores-others.md) | 1 | `--ignore-column '#'` also ignores unnamed checkboxes | Fixed |
+| [Z7442](Z7442-an-id-is-paid-again-with-new-terms.md) | 1 | A restored keyring pays an id again if its reference has changed | Fixed |
+| [Z7447](Z7447-far-plain-payments-starve-a-marker.md) | 2 | Plain payments still starve a marker when the gateway is far | Fixed |
 | [Z7088](Z7088-own-lookalikes-hide-a-paid-id.md) | 1 | An account's own look-alikes hide an id that another account paid | Fixed |
 | [Z7085](Z7085-plain-payments-starve-a-marker.md) | 2 | Another process's plain payments starve a payment with a marker | Fixed |
 | [Z7089](Z7089-a-store-put-back-in-place-keeps-an-approval.md) | 3 | A store that is copied back over itself, on a quiet network, brings back a revoked approval | Open |

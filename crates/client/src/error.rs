@@ -168,6 +168,11 @@ pub enum Error {
     )]
     MayBeRenamed(u64),
     #[error(
+        "the transfer with sequence {0}, from before a restore or from another copy, may have paid this id with another \
+         recipient, amount or reference. Nothing new was signed"
+    )]
+    MayHaveChanged(u64),
+    #[error(
         "row {0} of this payout was signed before, and the file now ends before it, so a row that has moved could \
          be paid twice; nothing was signed. Put each row back in its place, or pay only the unpaid ones under a new id"
     )]
@@ -385,6 +390,7 @@ impl Error {
             | Self::PaidApart(_)
             | Self::MayBeRetyped(_)
             | Self::MayBeRenamed(_)
+            | Self::MayHaveChanged(_)
             | Self::LooksPaid { .. }
             | Self::SignedBeforeFounding { .. }
             | Self::Ambiguous { .. } => "unsure",

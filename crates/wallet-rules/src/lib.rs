@@ -27,7 +27,7 @@ pub use gateways::gateway_rank;
 pub use health::COPY_AFTER;
 pub use health::{Condition, DETOUR, Health, Outlook, PULSE_INTERVAL, until_next_pulse};
 pub use known::Known;
-pub use marker::{has_nonce, is_marker, marker, marker_of_run, reach};
+pub use marker::{MARKER_STEM, has_nonce, is_marker, marker, marker_of_run, reach};
 pub use paid::{
     Asked, Contents, Earlier, Likeness, contents, names_nothing, nonce, order_key, order_of, stamp,
 };

@@ -8,7 +8,7 @@
 //! A run of a list is signed at once, so its marker says how many slots it [reaches](reach). Another copy's marker may then take
 //! a slot in the middle of that run. **The later marker has the slots that it reaches,** and the run's rows there are in doubt.
 
-use crate::{Asked, names_nothing, nonce, order_of};
+use crate::{Asked, contents, names_nothing, nonce, order_of};
 use lantern_protocol::{Address, Digest, MAX_RUN, Reference, Transfer};
 use std::ops::Range;
 
@@ -38,11 +38,14 @@ pub fn has_nonce(transfer: &Transfer) -> bool {
     names_nothing(transfer.reference) && transfer.reference != Reference::default()
 }
 
+/// How many bytes of a marker's reference are the same for a run of any length.
+pub const MARKER_STEM: usize = 13;
+
 /// `marker`, for a run of `rows` payments, which are at most [`MAX_RUN`].
 pub fn marker_of_run(mut marker: Transfer, rows: usize) -> Transfer {
     if rows > 1 {
         let [_, end @ ..] = (RUN + rows as u32 - 1).to_be_bytes();
-        marker.reference.0[13..].copy_from_slice(&end);
+        marker.reference.0[MARKER_STEM..].copy_from_slice(&end);
     }
     marker
 }
@@ -63,8 +66,18 @@ impl Asked<'_> {
 
     /// The marker that must come just before it, if it has a key that its bytes do not tell.
     pub fn marker(&self) -> Option<Transfer> {
-        let key = self.key.filter(|_| !self.is_told_by_its_bytes())?;
-        let owner = self.transfer.sender;
+        self.marker_of_key()
+            .filter(|_| !self.is_told_by_its_bytes())
+    }
+
+    /// Whether `next`, which another copy signed just after the marker of its key, may have paid that key with other terms.
+    pub fn may_have_changed_from(&self, next: &Transfer) -> bool {
+        next.recipient != next.sender && !has_nonce(next) && contents(next) != self.contents()
+    }
+
+    /// The marker that its key has, whatever its terms.
+    pub fn marker_of_key(&self) -> Option<Transfer> {
+        let (key, owner) = (self.key?, self.transfer.sender);
         let Digest(hash) = Digest::of(&[b"lantern/marker", &owner.0, key.as_bytes()]);
         Some(marker(
             owner,

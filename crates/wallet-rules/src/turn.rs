@@ -20,6 +20,8 @@ pub struct Books {
     pub unproved: Vec<u64>,
     /// The last transfer for which it has one.
     pub newest: Option<Earlier>,
+    /// The slot of a transfer that [may have paid its id with other terms](Asked::may_have_changed_from).
+    pub changed: Option<u64>,
     /// Whether the account had money before this outbox knew it, so that another may have signed even its first slot.
     pub is_restored: bool,
     /// The next slot as it was when this call last [looked](Turn::Look), and saw to what it found.
@@ -138,8 +140,9 @@ impl Rules {
             if let Some(gap) = gaps.find(|gap| !gap.is_empty()) {
                 return Turn::Recall(gap);
             }
-            if let Some(alike) = books.certified.iter().find(|it| is(it, Likeness::Alike)) {
-                return Turn::Alike(alike.transfer.sequence);
+            let alike = books.certified.iter().find(|it| is(it, Likeness::Alike));
+            if let Some(slot) = alike.map(|it| it.transfer.sequence).or(books.changed) {
+                return Turn::Alike(slot);
             }
             if let Some(row) = (closed.iter()).find(|row| self.may_hide(row, transfer.amount)) {
                 return Turn::MayBeHeld(row.next);

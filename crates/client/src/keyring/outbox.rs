@@ -67,7 +67,7 @@ pub fn behind(db: &Connection, nexts: Vec<(u32, u64)>) -> Result<Vec<(u32, u64)>
 fn paid_from_another(db: &Connection, account: u32, asked: Asked<'_>) -> Result<Option<Earlier>> {
     let mut select = db.prepare_cached(
         "SELECT signed, (SELECT substr(signed, 81, 16) FROM sent
-                         WHERE account = it.account AND sequence = it.sequence - 1 AND bundle NOTNULL AND ?4 NOTNULL) AS before
+                         WHERE account = it.account AND sequence = it.sequence - 1 AND bundle NOTNULL) AS before
          FROM sent AS it INDEXED BY payees
          WHERE substr(signed, 41, 40) = ?1 AND reference NOTNULL AND key ISNULL
            AND (account != ?2 OR (reference = ?5 AND before = ?4))
@@ -98,6 +98,20 @@ fn paid_from_another(db: &Connection, account: u32, asked: Asked<'_>) -> Result<
         }
     }
     Ok(None)
+}
+
+/// The slot in which another folder may have paid the id of `asked` from `account`, with other terms.
+fn changed(db: &Connection, account: u32, asked: Asked<'_>) -> Result<Option<u64>> {
+    let mut select = db.prepare_cached(
+        "SELECT next.signed FROM sent AS it INDEXED BY stamps
+         CROSS JOIN sent AS next ON next.account = it.account AND next.sequence = it.sequence + 1
+         WHERE it.account = ? AND it.reference = ? AND next.reference NOTNULL AND next.key ISNULL",
+    )?;
+    let marker = asked.marker_of_key().map(|it| it.reference.0);
+    let next = |row: &Row<'_>| Ok(column::<SignedTransfer>(row, 0)?.transfer);
+    let all = select.query_map(params![account, marker], next)?;
+    let mut all = all.collect::<Result<Vec<_>>>()?.into_iter();
+    Ok((all.find(|it| asked.may_have_changed_from(it))).map(|it| it.sequence))
 }
 
 pub fn note_restored(db: &Connection, accounts: &[u32]) -> Result<()> {
@@ -146,6 +160,7 @@ pub fn books(db: &Connection, account: u32, asked: Option<Asked<'_>>) -> Result<
         books
             .certified
             .extend(paid_from_another(db, account, asked)?);
+        books.changed = changed(db, account, asked)?;
     }
 
     let mut last = db.prepare_cached(&format!(

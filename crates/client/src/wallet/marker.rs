@@ -3,11 +3,8 @@
 
 use super::{
     Fate, Payment, Sent, Wallet,
-    outbox::{
-        Transaction,
-        lock::{Lock, PAUSE},
-    },
-    outbox_path,
+    marking_turn::keep,
+    outbox::Transaction,
     paid::{lookup, unsigned},
     sign::is_next_slot_taken,
     sync::Synced,
@@ -15,8 +12,7 @@ use super::{
 use crate::Error;
 use lantern_protocol::{MAX_RUN, SignedTransfer, Transfer, entropy};
 use lantern_wallet_rules::{Asked, has_nonce, is_marker, marker, marker_of_run, order_of, reach};
-use std::{path::PathBuf, slice, time::Duration};
-use tokio::time::{Instant, sleep};
+use std::slice;
 
 impl Wallet {
     /// As [`Self::vet_and_sign`], and first pays a marker if `payments` need one.
@@ -30,33 +26,13 @@ impl Wallet {
         }
         // No other task may take the slot after the marker. If another process does, this pays a new one.
         let _alone = self.signing.write().await;
-        let _turn = self.turn_to_mark(self.client.time_left() * 3 / 4).await?;
+        let turn = self.turn_to_mark(payments).await?;
         let mark = || Box::pin(self.mark(payments, &vet));
-        self.vet_and_sign_now(payments, mark).await
-    }
-
-    /// Lets another process's marker get its payment signed. Most folders have never paid one.
-    pub(super) async fn give_way_to_markers(&self) -> Result<(), Error> {
-        if self.marking_path().exists() {
-            self.turn_to_mark(self.client.time_left() / 8).await?;
+        tokio::select! {
+            biased;
+            signed = self.vet_and_sign_now(payments, mark) => signed,
+            never = keep(turn) => match never {},
         }
-        Ok(())
-    }
-
-    /// Processes that share the folder mark in turn, or each would take the slot after another's marker. Nothing but speed rests on
-    /// that, so one that is paused is waited for only so long.
-    async fn turn_to_mark(&self, wait: Duration) -> Result<Option<Lock>, Error> {
-        let (path, until) = (self.marking_path(), Instant::now() + wait);
-        loop {
-            match Lock::try_take(&path)? {
-                None if Instant::now() < until => sleep(PAUSE).await,
-                turn => return Ok(turn),
-            }
-        }
-    }
-
-    fn marking_path(&self) -> PathBuf {
-        outbox_path(&self.folder, self.client.network()).with_extension("marking")
     }
 
     /// The marker of the first of `payments` that needs one.

@@ -45,7 +45,7 @@ impl Wallet {
         vet: impl Fn() -> F,
     ) -> Result<(Vec<SignedTransfer>, usize), Error> {
         let _shared = self.signing.read().await;
-        self.give_way_to_markers().await?;
+        self.give_way_to_markers(payments).await?;
         self.vet_and_sign_now(payments, vet).await
     }
 
@@ -363,12 +363,24 @@ fn place(books: &Transaction<'_>, run: &[Payment], next: u64) -> Result<u64, Err
 }
 
 /// Fails if this folder may have made one of `new` under another key, as another process may have since any review.
+/// So too if another folder may have paid the first with other terms.
 fn check_new(
     books: &Transaction<'_>,
     asker: Asker,
     new: &[Payment],
     word_ends: u64,
 ) -> Result<(), Error> {
+    if let Some(asked) = new.first().map(|it| asker.about(it))
+        && let Some(marker) = asked.marker_of_key()
+    {
+        let after = books.after_marker(&marker)?.into_iter();
+        let mut live = after.filter(|it| !it.is_dead).map(|it| it.transfer);
+        if let Some(next) =
+            live.find(|it| it.sequence >= word_ends && asked.may_have_changed_from(it))
+        {
+            return Err(Error::MayHaveChanged(next.sequence));
+        }
+    }
     for payment in new {
         (payment.key.iter()).try_for_each(|key| check_first_row(books, key))?;
         let link = paid_as_link(books, asker.about(payment))?.map(|it| it.transfer.sequence);

@@ -1,13 +1,13 @@
 //! A keyring beside other copies of its key, and a writer who has no key.
 
 use crate::{
-    copies::times_paid,
+    copies::{times_paid, with_indexer},
     fake::{Contests, Manner, Manner::*},
     once::bill,
     wallet::{Scene, payment},
 };
-use lantern_client::{Error, KeyFile, Keyring};
-use lantern_protocol::{Transfer, api::Code, encode};
+use lantern_client::{Error, KeyFile, Keyring, Payment};
+use lantern_protocol::{Reference, Transfer, api::Code, encode};
 use lantern_wallet_rules::call_off_of;
 use std::path::Path;
 use tempfile::TempDir;
@@ -192,6 +192,37 @@ async fn an_old_folder_and_a_new_one_refuse_an_id_that_another_account_has_paid(
         keyring.pay(1, asked("another")).await.unwrap();
         assert_eq!(times_paid(&scene, 100), 2);
     }
+}
+
+/// Bug Z7442.
+#[tokio::test]
+async fn no_restored_signer_pays_an_id_again_with_other_terms() {
+    let scene = Scene::new();
+    let first = open(&scene, scene.folder.path(), Honest).await;
+    first.pay(0, bill(100, Some("a"))).await.unwrap();
+    let another_reference = Payment {
+        reference: Reference([8; 16]),
+        ..bill(100, Some("a"))
+    };
+    let restored = folder(&scene);
+    let keyring = open(&scene, restored.path(), Honest).await;
+    let (wallet, _folder) = scene.restore().await;
+    let wallet = with_indexer(&scene, &wallet).await;
+
+    for changed in [another_reference, payment(100, "a"), bill(101, Some("a"))] {
+        let refusal = keyring.pay(0, changed.clone()).await.unwrap_err();
+        assert_eq!(refusal.code(), "unsure");
+        assert_eq!(wallet.pay(changed).await.unwrap_err().code(), "unsure");
+    }
+    let refusal = keyring.pay(1, payment(100, "a")).await.unwrap_err();
+    assert_eq!(refusal.code(), "key_reused");
+    assert_eq!(scene.fake.ledger().settled.len(), 2);
+
+    keyring.pay(0, bill(102, Some("b"))).await.unwrap();
+    let changed = bill(101, Some("a"));
+    keyring.not_paid_before().pay(0, changed).await.unwrap();
+    let changed = bill(103, Some("b"));
+    wallet.not_paid_before().pay(changed).await.unwrap();
 }
 
 /// Bug Z7088. Account 0 has since paid the same more often than are tried.

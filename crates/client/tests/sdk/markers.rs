@@ -2,7 +2,7 @@
 
 use crate::{
     copies::{times_paid, with_indexer},
-    fake::Manner::Honest,
+    fake::Manner::{Honest, Silent},
     keyrings::{end_outage, interrupt},
     once::bill,
     wallet::{Scene, payment},
@@ -181,4 +181,36 @@ async fn a_plain_payment_leaves_the_slot_after_a_marker() {
     assert!(early.is_err() && scene.fake.ledger().seen.is_empty());
     marking.unlock().unwrap();
     paying.await.unwrap();
+}
+
+/// Bug Z7447. The process that marks gets no answer, and so keeps the turn.
+#[tokio::test]
+async fn no_payment_passes_a_process_that_is_still_marking() {
+    use std::time::Duration;
+    let scene = Scene::new();
+    let open = async |manner, seconds| {
+        let client = scene.fake.client(&[manner]).await;
+        let client = client.with_timeout(Duration::from_secs(seconds));
+        Wallet::open(scene.folder.path(), client).unwrap()
+    };
+    let first = open(Honest, 3_600).await;
+    let earlier = first.sign(&[payment(20, "earlier")]).await.unwrap();
+    let (patient, hasty) = (open(Silent, 3_600).await, open(Honest, 2).await);
+    let name = format!("outbox-{}.marking", scene.fake.network.id());
+    let marking = scene.folder.path().join(name);
+
+    let others = async {
+        while !marking.exists() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        let refusal = hasty.sign(&[payment(30, "plain")]).await.unwrap_err();
+        assert_eq!(refusal.code(), "unanswered");
+        assert!(refusal.to_string().contains("marker"), "{refusal}");
+        let repeated = hasty.sign(&[payment(20, "earlier")]).await;
+        assert_eq!(repeated.unwrap(), earlier);
+    };
+    tokio::select! {
+        ended = patient.pay(billed(100, "rent")) => panic!("{ended:?}"),
+        () = others => {}
+    }
 }

@@ -3,7 +3,7 @@
 use super::{Transaction, column};
 use crate::{Fate, Payment, Sent, wallet::SHORT};
 use lantern_protocol::{Address, Receipt, SignedTransfer, Transfer, encode, history::MAX_LIMIT};
-use lantern_wallet_rules::{Contents, Earlier, order_of, stamp};
+use lantern_wallet_rules::{Contents, Earlier, MARKER_STEM, order_of, stamp};
 use rusqlite::{OptionalExtension as _, Result, Row, params};
 use std::{
     collections::{BTreeSet, HashMap},
@@ -81,7 +81,7 @@ impl Transaction<'_> {
         sender: Address,
         payments: &[Payment],
     ) -> Result<Vec<Earlier>> {
-        if payments.len() > SHORT || !self.has_many_foreign(&sequences)? {
+        if payments.len() > SHORT || !self.has_foreign(&sequences, MAX_LIMIT.into())? {
             return self.select_foreign(sequences, with_named);
         }
         let beaten = self.beaten_from(sequences.start)?.into_iter();
@@ -99,13 +99,29 @@ impl Transaction<'_> {
         Ok(all)
     }
 
-    /// Whether over a page of these slots were signed elsewhere.
-    fn has_many_foreign(&self, slots: &Range<u64>) -> Result<bool> {
+    /// The transfers with no id that other folders signed just after `marker`, or after the same for a run.
+    pub fn after_marker(&self, marker: &Transfer) -> Result<Vec<Earlier>> {
+        let mut after = Vec::new();
+        if !self.has_foreign(&(0..i64::MAX as u64), 0)? {
+            return Ok(after);
+        }
+        let stem = &marker.reference.0[..MARKER_STEM];
+        let bytes = [&encode(&(marker.recipient, marker.amount)), stem].concat();
+        for slot in self.slots_paying(&bytes)? {
+            if !self.is_own(slot)? {
+                after.extend(self.unnamed(slot + 1..slot + 2)?);
+            }
+        }
+        Ok(after)
+    }
+
+    /// Whether `over` so many of these slots were signed elsewhere.
+    fn has_foreign(&self, slots: &Range<u64>, over: u64) -> Result<bool> {
         let mut select = self.0.prepare_cached(
             "SELECT 1 FROM sent WHERE sequence >= ? AND sequence < ? AND (fate = 'beaten' OR signed_elsewhere)
              LIMIT 1 OFFSET ?",
         )?;
-        select.exists([slots.start, slots.end, MAX_LIMIT.into()])
+        select.exists([slots.start, slots.end, over])
     }
 
     fn select_foreign(&self, sequences: Range<u64>, with_named: bool) -> Result<Vec<Earlier>> {

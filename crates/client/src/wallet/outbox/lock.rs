@@ -34,6 +34,11 @@ impl Lock {
         }
     }
 
+    /// Shows those who wait a `number`, as the file's length, if this process may write to it.
+    pub fn show(&self, number: u8) {
+        _ = self.0.set_len(number.into());
+    }
+
     /// Gives none if another has it. It opens the file anew each time, since processes that are forked share the locks of a handle.
     pub fn try_take(path: &Path) -> Result<Option<Self>, Error> {
         let failed = |error| Error::File(path.into(), error);
