@@ -20,6 +20,7 @@ The second option below had failed on the contents, which are not needed. The ot
 | Sign each row only once the one before is confirmed | That is sound. It costs a round trip a row, so 4,096 rows take minutes |
 
 **Cost.** A list of 4,096 rows has the same transfers and round trips as before, and one more query of an index that is empty unless a row was beaten.
+With references and no stake, among four validators on loopback, it took 2.36, 2.30 and 2.33 s, in turn with 2.41, 2.49 and 2.36 s before. A payment with an id took 71 to 74 ms, and 77 to 78 before. Those were debug builds with optimisation and no LTO, on a shared Zen 5.
 A list with references that has grown pays one more marker, so its new rows are not at home, and go one at a time. Two copies that begin different lengths of one list at once sign rival markers.
 
 **It cannot see** a marker whose receipt nobody shows any more, or the rows of a list that 0.3.0 pays, with no marker.

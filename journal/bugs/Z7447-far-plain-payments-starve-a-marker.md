@@ -11,6 +11,6 @@
 **The fix.** The holder changes the lock file's length every 20 ms. Others pass it only once that has stood still for 2 s, or an eighth of their timeout. One that has waited three quarters of its time for a running holder fails as `unanswered`, with nothing signed. A repeat of what is signed does not wait.
 A longer fixed wait would only have moved the bug to a longer round trip. The file's time would need its owner, and a file system with a fine clock.
 
-**The cost.** A payment with a short timeout can now fail beside a slow marker, where it used to make that fail.
+**The cost.** A payment with a short timeout can now fail beside a slow marker, where it used to make that fail. In three runs of the script each marked payment went through, with two markers, in 7 to 14 s. In the slowest, on an overloaded machine, some plain ones timed out as `pending`.
 
 **The test** is `no_payment_passes_a_process_that_is_still_marking`, in `client/tests/sdk/markers.rs`.
