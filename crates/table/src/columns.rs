@@ -3,7 +3,7 @@
 
 pub use super::row::Kind;
 use super::{
-    ignored::{Ignored, is_like_a_reference},
+    ignored::{Ignored, is_like_a_reference, is_waived},
     numbers::Money,
     records::{Beginning, cell, cells},
     role::Role,
@@ -165,8 +165,15 @@ impl Columns {
             width: names.len(),
             kind,
             ignored: ignored
-                .map(|(index, name)| Ignored::new(index, name, money, waived))
-                .collect(),
+                .map(|(index, name)| {
+                    Ok(Ignored::new(
+                        index,
+                        name,
+                        money,
+                        is_waived(name, names, waived)?,
+                    ))
+                })
+                .collect::<Result<_>>()?,
         })
     }
 

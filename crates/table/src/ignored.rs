@@ -4,7 +4,7 @@ use crate::{
     numbers::Money,
     role::Role,
     row::{Cells, Kind},
-    words::{is_a_whole_address, mentions_an_address, plain},
+    words::{is_a_whole_address, joined, mentions_an_address, plain},
 };
 use anyhow::{Result, ensure};
 use lantern_protocol::Reference;
@@ -56,15 +56,10 @@ pub struct Ignored {
 }
 
 impl Ignored {
-    pub fn new(index: usize, name: &str, money: Money<'_>, waived: &[String]) -> Self {
+    pub fn new(index: usize, name: &str, money: Money<'_>, is_waived: bool) -> Self {
         let (lower, heading) = (name.to_lowercase(), plain(name));
         let mut words = lower.rsplit(|letter: char| !letter.is_alphanumeric());
         let last_word = words.find(|word| !word.is_empty()).unwrap_or_default();
-        // Headings with no word in them are all alike once they are plain.
-        let is_its_name = |it: &String| match heading.is_empty() {
-            true => it.trim() == name.trim(),
-            false => plain(it) == heading,
-        };
         Self {
             index,
             name: name.into(),
@@ -74,7 +69,7 @@ impl Ignored {
                     name.strip_suffix(end)
                         .is_some_and(|start| start.ends_with(char::is_lowercase))
                 }),
-            role: match waived.iter().any(is_its_name) {
+            role: match is_waived {
                 true => Role::Waived,
                 false => Role::of(name, money.asset),
             },
@@ -99,6 +94,19 @@ impl Ignored {
         );
         Ok(())
     }
+}
+
+/// Whether the user has `waived` the heading `name`, which is one of `names`. One option never stands for two columns.
+pub fn is_waived(name: &str, names: &[String], waived: &[String]) -> Result<bool> {
+    let heading = joined(name);
+    let count = |all: &[String]| all.iter().filter(|it| joined(it) == heading).count();
+    let options = count(waived);
+    ensure!(
+        options == 0 || options >= count(names),
+        "several columns are named {:.80}; rename one, or give --ignore-column once for each",
+        format!("{name:?}")
+    );
+    Ok(options > 0)
 }
 
 /// Whether `text` is a reference, perhaps wrapped so that a spreadsheet leaves it alone.

@@ -7,7 +7,7 @@ use crate::{
     numbers::Money,
     row::Kind,
     units::{Words, is_among},
-    words::plain,
+    words::{joined, plain},
 };
 use anyhow::{Result, bail, ensure};
 
@@ -100,7 +100,7 @@ impl Role {
             Self::Cents
         } else if name.is_empty() {
             Self::Numbering
-        } else if !is_harmless(&name) {
+        } else if !is_harmless(&name) || heading.contains('?') {
             Self::Unknown
         } else if NAME.split(' ').any(|it| name.ends_with(it)) || is_among(&name, INSTRUMENT) {
             Self::Name
@@ -151,8 +151,7 @@ impl Role {
         let is_not_owed = match self {
             Self::Veto => !is_among(&lower, NO),
             Self::Consent => !is_among(&lower, YES),
-            // A sign at either end may cross it out.
-            Self::State => !is_among(&plain(text), DUE),
+            Self::State => !is_among(&joined(text), DUE),
             Self::Name => word != "debit" && word != "skip" && is_among(&word, NOT_OWED),
             _ => is_among(&word, NOT_OWED),
         };

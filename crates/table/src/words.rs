@@ -34,3 +34,13 @@ pub fn plain(name: &str) -> String {
         .filter(|letter| !is_filler(letter))
         .collect()
 }
+
+/// Words without their case, their spaces, or the `_` and `-` that join them. Any other sign may change their meaning, and stays.
+pub fn joined(text: &str) -> String {
+    let lower = text.to_lowercase().replace(char::is_whitespace, "");
+    let is_joiner = |letter| matches!(letter, '_' | '-');
+    match lower.starts_with(is_joiner) || lower.ends_with(is_joiner) {
+        true => lower,
+        false => lower.replace(is_joiner, ""),
+    }
+}

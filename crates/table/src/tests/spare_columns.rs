@@ -200,3 +200,50 @@ fn ignoring_one_heading_with_no_word_ignores_no_other() {
         Ok(clean())
     );
 }
+
+/// Bug Z7440.
+#[test]
+fn a_status_with_any_sign_but_a_joiner_is_no_yes() {
+    for status in [
+        "[ ] Approved",
+        "- [ ] approved",
+        "( ) Approved",
+        "(approved)",
+        "Approved?",
+        "Approved*",
+        "--approved--",
+        "_ approved",
+        "ready? to pay",
+    ] {
+        let said = payments(&with_column("status", ["Approved", status])).expect_err(status);
+        assert!(said.contains("line 3"), "{said}");
+    }
+    let joined = with_column("status", ["READY_TO_PAY", "not-yet paid"]);
+    assert_eq!(payments(&joined), Ok(clean()));
+}
+
+/// Bug Z7440.
+#[test]
+fn a_heading_that_asks_something_is_no_name() {
+    let text = with_column("Pay period?", ["yes", "no"]);
+    assert!(payments(&text).unwrap_err().contains("not understood"));
+}
+
+/// Bug Z7441.
+#[test]
+fn one_option_ignores_one_column() {
+    for (ignored, other, cells) in [
+        ("Paid #", "Paid?", ["A7,no", "B2,yes"]),
+        ("Pay #", "Pay", ["A7,yes", "B2,no"]),
+        ("state", "state", ["CT,due", "NY,pending"]),
+        ("State", "STATE", ["CT,due", "NY,pending"]),
+    ] {
+        let text = with_column(&format!("{ignored},{other}"), cells);
+        payments_ignoring(&text, ignored).expect_err(&text);
+    }
+    let unpaid = with_column("Paid #,Paid?", ["A7,no", "B2,"]);
+    assert_eq!(payments_ignoring(&unpaid, "paid#"), Ok(clean()));
+    payments_ignoring(&with_column("Paid?", ["no", "yes"]), "Paid #").unwrap_err();
+    let spaced = with_column("Bank code", ["A7", "B2"]);
+    assert_eq!(payments_ignoring(&spaced, "bank_code"), Ok(clean()));
+}
