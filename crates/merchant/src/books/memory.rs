@@ -115,7 +115,7 @@ impl Books {
         let mut write = self.write_payouts().await?;
         write.note_settled_below(certified_below).await?;
         write.adopt(locked).await?;
-        write.commit().await?;
+        write.commit_anyway().await?;
         self.memory().surveyed_after = check_ins;
         Ok(())
     }

@@ -20,7 +20,7 @@ const NAME: &str = "settled by";
 type Sightings = BTreeMap<u64, Millis>;
 
 impl PayoutWrite<'_> {
-    /// Notes that a quorum has just shown every slot below `next` settled.
+    /// Notes that a quorum has just shown every slot below `next` settled. The caller commits, though nothing else has changed.
     pub(super) async fn note_settled_below(&mut self, next: u64) -> Result<(), Error> {
         self.treasury.certified_below = self.treasury.certified_below.max(next);
         let (first, below) = (self.treasury.next_sequence, self.treasury.certified_below);
@@ -30,6 +30,10 @@ impl PayoutWrite<'_> {
         };
         let mut sightings: Sightings = note(&mut self.inner.db, NAME).await?;
         sightings.retain(|&end, _| first < end);
+        // Each time is late enough, and one from a clock that was ahead is far too late.
+        for (_, earlier) in sightings.range_mut(..=below) {
+            *earlier = time.min(*earlier);
+        }
         sightings.entry(below).or_insert(time);
         store(&mut self.inner.db, NAME, &sightings).await
     }

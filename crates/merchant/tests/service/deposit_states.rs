@@ -498,6 +498,49 @@ async fn a_pruned_receipt_holds_up_only_the_deposits_that_it_could_refund() {
     shop.once(&early, "customer", "ada").await;
 }
 
+/// Z7446. As above. A clock that is an hour ahead has seen some of the slots settled, or all.
+#[tokio::test]
+async fn a_clock_that_was_ahead_holds_up_no_deposit_once_it_is_mended() {
+    for sighted_below in [1, 2] {
+        let mut shop = Shop::keyless().await;
+        let screen = Screen::new(&[]).await;
+        shop.link_of("ada").await;
+        let paid = *shop.pay(NO_REFERENCE, 1_000).transfer();
+        shop.once("/v1/account", "received", "1000").await;
+        shop.stop().await;
+        for sequence in 0..2 {
+            let by_hand = Transfer {
+                sender: paid.recipient,
+                recipient: paid.sender,
+                sequence,
+                amount: 100,
+                ..paid
+            };
+            shop.committee.certify(by_hand, now());
+        }
+        shop.committee.pruned_below.send_replace(2);
+        shop.restart_with(Some(&screen)).await;
+        eventually(async || (shop.get("/v1/treasury").await["certified_below"] == 2).then_some(()))
+            .await;
+        shop.stop().await;
+        // What that start leaves, if its clock is ahead.
+        let sightings = serde_json::json!({sighted_below.to_string(): now() + 3_600_000});
+        shop.execute(&format!(
+            "DELETE FROM history_cursors WHERE id = 'settled by'; \
+             INSERT INTO history_cursors VALUES ('settled by', '{sightings}')"
+        ))
+        .await;
+        shop.start().await;
+        // A deposit that came before the start's read would rightly wait.
+        eventually(async || {
+            shop.deposit(500).await;
+            let credited = shop.get("/v1/payments?customer=ada").await;
+            credited.get(0).map(drop)
+        })
+        .await;
+    }
+}
+
 /// Z7070.
 #[tokio::test]
 async fn a_restore_under_a_running_service_brings_back_no_screen() {
