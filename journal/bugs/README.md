@@ -1144,3 +1144,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7089](Z7089-a-store-put-back-in-place-keeps-an-approval.md) | 3 | A store that is copied back over itself, on a quiet network, brings back a revoked approval | Open |
 | [Z7320](Z7320-a-tap-waits-for-two-rounds.md) | 2 | A tap waits for both rounds of a read | Fixed |
 | [Z7321](Z7321-an-id-is-taken-for-its-own-slip.md) | 3 | An id is taken for another spelling of itself | Fixed |
+| [Z7444](Z7444-a-restored-table-pays-twice.md) | 1 | With the log in a table, `merchant halt` and a resume open no lane, and a withdrawal is paid twice | Fixed |
+| [Z7443](Z7443-a-restored-table-changes-a-statement.md) | 1 | After a restore of the table and `merchant halt`, an ended statement changes, with status 200 | Fixed |
+| [Z7448](Z7448-a-slow-clock-empties-the-gap.md) | 1 | A slow clock at the start makes the gap of a loss too short, and an ended statement changes | Fixed |
+| [Z7446](Z7446-a-fast-clock-stops-screened-deposits.md) | 2 | A fast clock stops screened deposits, after it is mended too | Fixed |
+| [Z7440](Z7440-an-unticked-status-is-paid.md) | 1 | A payout pays a row whose status is `[ ] Approved` or `Approved?` | Fixed |
+| [Z7441](Z7441-ignoring-a-number-ignores-a-checkbox.md) | 1 | `--ignore-column 'Paid #'` also ignores `Paid?` | Fixed |

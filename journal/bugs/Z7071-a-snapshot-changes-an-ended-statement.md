@@ -13,3 +13,7 @@
 **What it cost.** A period that begins or ends while such a shop was down is refused for good, even if it was only moved, or halted and rebooted. `dated=made` still gives it. A snapshot that is restored in place, with a reboot and no `halt`, still looks like a mere reboot.
 
 **Tested by** `a_snapshot_changes_no_period_that_has_ended`, in [`machines.rs`](../../crates/merchant/tests/service/machines.rs).
+ The last test there is for what is left, and is expected to fail.
+
+**Later.** A table had the same bug ([Z7443](Z7443-a-restored-table-changes-a-statement.md)), and a slow clock shortened the gap ([Z7448](Z7448-a-slow-clock-empties-the-gap.md)).
+For what is left we weighed keeping the gap of every reboot, and built nothing. A payment that came while the machine was off looks just like one that a snapshot lost, so a shop that is off each night would be refused its daily statements for good.

@@ -89,6 +89,11 @@ impl NetworkClock {
         Some(now.max((*self.0.borrow())?.at(Instant::now())))
     }
 
+    /// The same, if the two are known to agree.
+    pub fn agreed(&self, now: Millis) -> Option<Millis> {
+        self.later(now).filter(|_| !self.is_wrong())
+    }
+
     /// A time that the network had reached at `instant`, if the clocks are known to agree.
     pub fn reached_at(&self, instant: Instant) -> Option<Millis> {
         let reading = self.0.borrow().filter(|it| it.agrees())?;
@@ -129,6 +134,7 @@ impl NetworkClock {
 pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
     loop {
         let agrees = merchant.books.clock.read(&merchant.client, TOLERANCE).await;
+        merchant.books.end_gaps().await?;
         sleep(if agrees { TOLERANCE } else { RETRY }).await;
     }
 }

@@ -91,7 +91,10 @@ impl Merchant {
         let books = Books::open(config, network, keeping, salt, Default::default()).await?;
         // A disk that refuses the mark must not keep the books from halting.
         let marked = mark.iter().try_for_each(HaltMark::leave);
-        books.halt(reason, mark.as_ref()).await.and(marked)
+        books
+            .halt_by_command(reason, mark.as_ref())
+            .await
+            .and(marked)
     }
 
     /// Creates the table that `config` names, and begins a new service's log in it.

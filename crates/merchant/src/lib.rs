@@ -236,7 +236,7 @@ impl Merchant {
 
     /// Stops all signing, on every instance, until an operator resumes.
     pub async fn halt(&self, reason: &str) -> Result<(), Error> {
-        self.books.halt(reason, None).await
+        self.books.halt(reason).await
     }
 
     fn wallet(&self) -> Result<&Wallet, Error> {

@@ -3,6 +3,9 @@
 //! A send log that has been lost may have held a signature, which a gateway can still use. **So after a loss, signing
 //! resumes only behind the opening of a new lane,** which leaves that transfer nothing to spend, **or behind fillers**
 //! (`fillers.rs`), which leave it no slot.
+//!
+//! `lantern merchant halt` is how an operator tells of a restore that the service cannot see. **It counts as a loss unless a
+//! witness shows that there was none.** A log in files is judged at the next start (`own_logs.rs`). A table has no witness.
 
 use super::{
     Books,
@@ -36,13 +39,28 @@ async fn halt_basis(db: &mut AnyConnection) -> Result<String, Error> {
 }
 
 impl Books {
-    /// Stops all signing, on every instance, until [`Self::resume`]. The books note any `mark` that stands for this halt.
-    pub async fn halt(&self, reason: &str, mark: Option<&HaltMark>) -> Result<(), Error> {
+    /// Stops all signing, on every instance, until [`Self::resume`].
+    pub async fn halt(&self, reason: &str) -> Result<(), Error> {
+        let mut write = self.write_payouts().await?;
+        write.halt(reason);
+        write.commit_anyway().await
+    }
+
+    /// The same, for the command. With a log in files, it has left a `mark` for the next start to judge.
+    pub async fn halt_by_command(
+        &self,
+        reason: &str,
+        mark: Option<&HaltMark>,
+    ) -> Result<(), Error> {
         let mut write = self.write_payouts().await?;
         write.halt(reason);
         if let Some(mark) = mark {
             store(&mut write.inner.db, &mark.name(), &true).await?;
             store(&mut write.inner.db, COMMANDED, &true).await?;
+        } else {
+            write.inner.note_loss(true, false).await?;
+            write.inner.note_gap_until_now().await?;
+            write.inner.begin_era().await?;
         }
         write.commit_anyway().await
     }

@@ -4,7 +4,7 @@
 //! notes the *loss*, which is certain if a witness showed it or an awaited instance was retired. A reboot, a copied log,
 //! a transfer that no log remembers or a log that its tail has mended only makes it possible, and that ends when the operator resumes.
 
-use super::{Books, Comparison, Write, doubts::MENDED, lane_notes::lane_of, sql};
+use super::{Books, Comparison, Write, doubts::MENDED, gaps::Gap, lane_notes::lane_of, sql};
 use crate::{
     Error, Invoice, Payout, Status,
     records::{HistoryCursor, Treasury},
@@ -30,6 +30,9 @@ pub struct Loss {
     /// The books lack nothing that was recorded before this time (`periods.rs`).
     #[serde(default)]
     whole_until: Millis,
+    /// The first time since then that the network has confirmed (`gaps.rs`).
+    #[serde(default)]
+    dated_at: Option<Millis>,
     /// The lowest lane in which it may have taken a signature (`hidden.rs`).
     #[serde(default)]
     lane: u16,
@@ -60,9 +63,17 @@ impl Loss {
         Ok(sql::put(db, &[HistoryCursor { id, cursor }]).await?)
     }
 
-    /// The times between which it may have taken lines of a statement. They outlast the halt only as a gap (`periods.rs`).
-    pub(super) fn possible_gap(&self) -> Option<(Millis, Millis)> {
-        (self.is_halted && !self.is_elsewhere).then_some((self.whole_until, self.noticed_at))
+    fn gap(&self) -> Gap {
+        Gap {
+            since: self.whole_until,
+            until: self.noticed_at.max(self.dated_at.unwrap_or(0)),
+            is_open: self.dated_at.is_none(),
+        }
+    }
+
+    /// When it may have taken lines of a statement. That outlasts the halt only if it is kept.
+    pub(super) fn possible_gap(&self) -> Option<Gap> {
+        (self.is_halted && !self.is_elsewhere).then(|| self.gap())
     }
 
     /// Whether it may have been shown as paid. One that is held already says that this is not known.
@@ -135,9 +146,6 @@ impl Write<'_> {
             Some(unended) => unended.whole_until,
             None => self.whole_until().await?,
         };
-        if is_new && is_certain {
-            self.note_gap(whole_until, noticed_at).await?;
-        }
         let treasury: Treasury = sql::only(&mut self.db).await?;
         let last_signed = treasury
             .remembered_below
@@ -151,19 +159,32 @@ impl Write<'_> {
             lane: unended.map_or(lane, |loss| loss.lane.min(lane)),
             noticed_at,
             whole_until,
+            dated_at: self.books.clock.agreed(self.now),
             is_certain: is_certain || was_certain,
             is_reconciled: false,
             is_elsewhere: false,
             has_opening: !is_new && earlier.as_ref().is_some_and(|loss| loss.has_opening),
             is_halted: is_new || earlier.is_some_and(|loss| loss.is_halted),
         };
+        if is_new && is_certain {
+            self.note_gap(loss.gap()).await?;
+        }
+        loss.store(&mut self.db).await
+    }
+
+    /// Notes the first `time` since the loss that the network has confirmed.
+    pub(super) async fn date_loss(&mut self, time: Millis) -> Result<(), Error> {
+        let Some(mut loss) = Loss::read(&mut self.db).await? else {
+            return Ok(());
+        };
+        loss.dated_at.get_or_insert(time);
         loss.store(&mut self.db).await
     }
 
     /// Has the gap of a possible loss outlast its halt, since the network has shown what the books had forgotten.
     pub(super) async fn keep_gap(&mut self) -> Result<(), Error> {
         match Loss::read(&mut self.db).await? {
-            Some(loss) => self.note_gap(loss.whole_until, loss.noticed_at).await,
+            Some(loss) => self.note_gap(loss.gap()).await,
             None => Ok(()),
         }
     }

@@ -2062,3 +2062,74 @@ async fn a_snapshot_changes_no_period_that_has_ended() {
         assert_eq!(shop.default_statement_until(early).await, kept);
     }
 }
+
+impl Shop {
+    pub async fn assert_is_forgotten(&self, end: u64) {
+        let answer = eventually(async || {
+            Some(self.statement_until(end, "recorded").await)
+                .filter(|it| !it.contains("catching_up"))
+        })
+        .await;
+        assert!(answer.contains("may_be_forgotten"), "{answer}");
+    }
+}
+
+/// Z7448. For all that the start can tell, its clock is the snapshot's, and `end` had passed before the restore.
+#[tokio::test]
+async fn a_gap_lasts_until_the_network_confirms_the_time() {
+    use std::sync::atomic::Ordering::Relaxed;
+    // A mere reboot, one with the command, and a log that its witness shows to be old.
+    for (is_rebooted, is_halted) in [(true, false), (true, true), (false, false)] {
+        let mut shop = Shop::funded(1_000).await;
+        let snapshot = shop.snapshot().await;
+        shop.invoice(900).await;
+        shop.linger().await;
+        shop.roll_back(snapshot).await;
+        shop.lose_tails();
+        if is_rebooted {
+            shop.lose_witnesses();
+            shop.execute("DELETE FROM birthmark; INSERT INTO birthmark VALUES (1)")
+                .await;
+        }
+        if is_halted {
+            let network = shop.client.network();
+            Merchant::halt_books(&shop.config, network, Some(&shop.wallet), "Restored.")
+                .await
+                .unwrap();
+        }
+        let hide = |shop: &Shop, hides| {
+            for gateway in &shop.gateways {
+                gateway.hides_clocks.store(hides, Relaxed);
+            }
+        };
+        hide(&shop, true);
+        shop.start().await;
+        shop.treasury_once("halted").await;
+        let end = now();
+        if is_halted {
+            shop.insist("/v1/treasury/resume", "k", json!({})).await;
+            shop.restart().await;
+        }
+        hide(&shop, false);
+        shop.assert_is_forgotten(end).await;
+        shop.default_statement_until(now() + 1_000).await;
+    }
+}
+
+/// This much of Z7071 is open.
+#[tokio::test]
+#[should_panic(expected = ",closing,,,,,10.00,")]
+async fn a_snapshot_that_passes_for_a_reboot_changes_no_period_that_has_ended() {
+    let mut shop = Shop::funded(1_000).await;
+    let snapshot = shop.snapshot().await;
+    shop.pay(NO_REFERENCE, 500);
+    shop.once("/v1/account", "received", "1500").await;
+    let end = now() + 1;
+    shop.default_statement_until(end).await;
+
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    shop.once("/v1/account", "received", "1500").await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.assert_is_forgotten(end).await;
+}

@@ -3,7 +3,7 @@
 //! These need PostgreSQL, and `scripts/test-postgres` runs them with each kind of books.
 
 use crate::{
-    gateway::key,
+    gateway::{key, now},
     shop::{NO_REFERENCE, Shop, eventually, new_postgres_database, path_of},
 };
 use futures_util::future::join_all;
@@ -463,4 +463,66 @@ async fn no_row_can_be_read_by_an_earlier_release() {
         rows.iter()
             .all(|row| serde_json::from_str::<Value>(row).is_err())
     );
+}
+
+impl Shop {
+    /// Takes the books, the table and the disk back, and runs the command that the guide asks for.
+    async fn restore_all_and_halt(&mut self, backup: String) {
+        self.go_back_to(backup).await;
+        self.in_table(PUT_BACK).await;
+        self.lose_notes();
+        let network = self.client.network();
+        Merchant::halt_books(&self.config, network, Some(&self.wallet), "Restored.")
+            .await
+            .unwrap();
+    }
+}
+
+/// Z7444. The books go back once more after the command.
+#[tokio::test]
+async fn resuming_opens_a_lane_if_a_table_was_halted_by_command() {
+    let Some(mut shop) = Shop::moved_to_a_table(Shop::funded(10_000)).await else {
+        return;
+    };
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    shop.restart().await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.paid("after an emergency", 100).await;
+    assert_eq!(shop.get("/v1/treasury").await["lane"], 0);
+
+    let backups = [shop.back_up().await, shop.back_up().await];
+    shop.stop().await;
+    shop.in_table(KEEP).await;
+    let [first, second] = backups;
+    shop.restore_all_and_halt(first).await;
+    shop.go_back_to(second).await;
+    shop.start().await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.paid("after a restore", 200).await;
+    assert_eq!(shop.get("/v1/treasury").await["lane"], 1);
+}
+
+/// Z7443.
+#[tokio::test]
+async fn a_restored_table_changes_no_period_that_has_ended() {
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
+    let early = now();
+    let kept = shop.default_statement_until(early).await;
+    let backup = shop.back_up().await;
+    shop.in_table(KEEP).await;
+    shop.pay(NO_REFERENCE, 500);
+    shop.once("/v1/account", "received", "1500").await;
+    let end = now() + 1;
+    shop.default_statement_until(end).await;
+
+    shop.restore_all_and_halt(backup).await;
+    shop.start().await;
+    shop.once("/v1/account", "received", "1500").await;
+    shop.assert_is_forgotten(end).await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.assert_is_forgotten(end).await;
+    assert_eq!(shop.default_statement_until(early).await, kept);
+    shop.default_statement_until(now() + 1_000).await;
 }

@@ -18,7 +18,13 @@ pub async fn prepare(
     prepare_end(merchant, until, dated).await?;
     let check_ins = merchant.books.check_ins();
     if matches!(dated, Dated::Recorded) {
-        merchant.books.check_remembered([from, until]).await?;
+        // A statement that was given no end is in no gap.
+        let ends = Vec::from_iter(
+            [from, until]
+                .into_iter()
+                .filter(|&it| it < i64::MAX as Millis),
+        );
+        patiently(|| merchant.books.check_remembered(&ends)).await?;
     }
     Ok(check_ins)
 }
