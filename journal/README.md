@@ -116,6 +116,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [One flow controller](decisions/one-flow-controller.md) | What slow payments waited for in the gateway, and what haste costs. | Holds |
 | [Haste in a short queue](decisions/haste-in-a-short-queue.md) | Each millisecond of the tail against its floor, and why repeats had stopped at full size. | Holds |
 | [Gateways beside slow machines](decisions/gateways-beside-slow-machines.md) | The slowest validator wants fewer batches. Also cheaper requests, quicker drains, and the cause of Z700. | Holds |
+| [A dip is not an overload](decisions/dips.md) | A backlog that can drain is served in order. Also whom an overload favours, and copies in an outage. | Holds |
 | [A starved gateway](decisions/a-starved-gateway.md) | Its wallets copy after 0.4 s, and its backlog is not its siblings'. Also why transfers are batched twice, and what a drain loses. | Holds |
 | [The tail, by cause](decisions/the-tail-by-cause.md) | Retries do not hold p99. The order of sending, busy senders and missed batches do. | Holds |
 | [When a batch leaves, and what a hot sender does meanwhile](decisions/gateway-pace.md) | The interval between batches, and what a busy sender does meanwhile. | Partly holds |

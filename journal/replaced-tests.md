@@ -2276,3 +2276,8 @@ The fake gateways of both SDKs answer quiet reads, and the Rust one counts one t
 
 In "Refuse old ids after founding again, and doubt a shared row", two tests that were expected to fail now pass. `nor_are_the_rows_of_two_lists_…` keeps its case, and has three more. `a_shop_pays_no_old_key_again` took any refusal, and now demands `may_be_paid`, with the old books and without.
 In "Set aside a closed committee's receipt for any customer", `a_shop_counts_a_closed_committees_receipt_…` shares its body with a new test, and reads its invoices from the list. It demands the same, and the sum too. Nobody else has judged these.
+
+## No copy in an outage
+
+"Put off a copy while every gateway ails" changed the last line of `neither_a_backlog_nor_an_outage_nor_its_end_brings_an_early_copy`. It demanded a copy after 5 s while all gateways ail, which is [the rule that changed](decisions/dips.md#copies).
+It now demands that copy at the same time, beside gateways that are only busy. A new test demands it after 20 s while all ail, and none before.

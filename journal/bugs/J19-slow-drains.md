@@ -74,3 +74,5 @@ Since siblings [pass only copies](../decisions/overload.md#real-processes), one 
 [Four more causes](../decisions/gateways-beside-slow-machines.md#after-an-outage) have since been removed. `freeze` still loses part of its first second, and misses.
 
 A thawed validator now [asks its peers again sooner](../decisions/a-starved-gateway.md#drains). One run of `freeze` then drained at 81%, on shared cores.
+
+Wallets no longer copy an outage's backlog. [The first 0.7 s of `partition`'s drain](../decisions/dips.md#what-stands-in-the-way) go to a new link and one vote, so a drain of under 7 s cannot reach the limit.

@@ -1037,14 +1037,14 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7026](Z7026-a-power-cut-looks-like-a-new-disk.md) | 3 | After a power cut under ClickHouse, an indexer checks every row, and gives no statements meanwhile | Open |
 | [Z7040](Z7040-a-reload-ends-the-unit.md) | 2 | A reload just after a start ends the service for good | Fixed |
 | [Z7041](Z7041-an-absent-vault-keeps-the-unit-down.md) | 2 | A packaged validator stays down if it starts while its vault's volume is away | Fixed |
-| [Z5500](Z5500-a-dip-is-treated-as-an-overload.md) | 2 | A dip of a few seconds in one validator is treated as an overload, so payments wait twice as long, or more | Open |
+| [Z5500](Z5500-a-dip-is-treated-as-an-overload.md) | 2 | A dip of a few seconds in one validator is treated as an overload, so payments wait twice as long, or more | Fixed |
 | [Z5704](Z5704-split-breaks-p5.md) | 2 | The scenario `split` breaks P5 | Open |
 | [Z5501](Z5501-half-the-rules-thread-does-other-work.md) | 2 | Reads take a quarter of a slow validator's capacity | Partly fixed |
 | [Z5503](Z5503-finishing-has-no-share.md) | 2 | Under attack, finishing takes up to a third of a slow validator's capacity | Open |
-| [Z5502](Z5502-far-gateways-wait-longest.md) | 3 | After a dip, far gateways and busy senders wait longest | Open |
+| [Z5502](Z5502-far-gateways-wait-longest.md) | 3 | After a dip, far gateways and busy senders wait longest | Partly fixed |
 | [Z5504](Z5504-a-strangers-batch-is-checked-and-refused.md) | 3 | A stranger's batch is verified before it is refused | Fixed |
 | [Z5505](Z5505-liars-queues-are-read-slowly.md) | 3 | Liars' queues are still read minutes after an attack, though no payment waits | Open |
-| [Z5507](Z5507-early-copies-fill-the-windows.md) | 3 | Early copies of transfers fill gateways' windows as an outage begins | Open |
+| [Z5507](Z5507-early-copies-fill-the-windows.md) | 3 | Early copies of transfers fill gateways' windows as an outage begins | Fixed |
 | [Z5508](Z5508-solo-can-hang.md) | 3 | The lab's `solo` can hang after a backlog | Fixed |
 | [Z7340](Z7340-a-vote-needs-the-rules-twice.md) | 3 | A vote needs the rules' thread a second time, after its sync | Fixed |
 | [Z7341](Z7341-a-batch-waits-behind-a-tick.md) | 3 | The batch that wakes the rules waits behind a tick | Fixed |

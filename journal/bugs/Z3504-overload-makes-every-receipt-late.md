@@ -9,6 +9,6 @@
 **Fix.** [A gateway turns away what would only be late](../decisions/overload.md#overload). A copy that a sibling has checked is not checked again, and wallets put off copies while every gateway is busy.
 
 **What is left.** Where validators are the limit, all of their capacity is timely. Where gateways' cores are, about 70% was, at three times the capacity, and a tenth of the payments still had no receipt a minute after the load. That is [Z700](Z700-overload-halves-goodput.md).
-Whoever is refused waits out the overload, which can exceed P5's 30 s. An excess of under a quarter is still queued.
+Whoever is refused [keeps its turn, and goes first after 15 s](../decisions/dips.md#whom-to-favour). Once over 15 s of work waits, the refused wait out the overload, which can exceed P5's 30 s.
 
 **Tests.** `gateway-rules/tests/gateway/shedding.rs`, `a_copy_costs_no_signature_check_and_a_forgery_of_it_does`, and `while_every_gateway_is_busy…` in both SDKs.

@@ -1,6 +1,6 @@
 # Z5500: A dip of a few seconds in one validator is treated as an overload, so payments wait twice as long, or more
 
-> 2027-01-10, `6b8a55a2`. Rank 2. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 2. **Fixed.**
 
 **Found by** a model that measured the limits of 0.3.0.
 
@@ -40,4 +40,10 @@ In each of the three, most other seconds had a p99 under 900 ms. The network had
 | p99 | 2,982; 3,179; 3,179 | 6,292; 8,782; 8,520 |
 | The slowest | 4,121; 4,250; 4,430 | 7,359; 10,699; 11,130 |
 
-No fix has landed, and no test in CI shows it.
+## The fix
+
+New transfers are compared with the best of the last five seconds, and must have doubled the backlog. [The decision](../decisions/dips.md) has the figures: p99 after that dip of 4 s was halved, and nobody was refused.
+
+**What it cost.** An overload is shed a second later, or about seven if it is the network that has become slower.
+
+**Tests.** `a_dip_of_five_seconds_is_no_overload` and `a_dip_that_lasts_is_one`, in `gateway-rules/tests/gateway/shedding.rs`.

@@ -1,6 +1,6 @@
 # Z5502: After a dip, far gateways and busy senders wait longest
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Partly fixed.**
 
 **Found by** a model that measured the limits of 0.3.0.
 
@@ -8,4 +8,6 @@ After the dip, with `shed_peak`, gateways beside the slow validator had a p99 of
 
 These runs are of ten cores of a busy machine. `slow.py` is the tester's rig, which takes slices of a core from validator 0 of the lab. `W` is a wide-area scenario under it, `S` is `solo` at 150,000 a second, and `A` is seven validators of which two are `worst`. The switches were a trial patch.
 
-No fix has landed, and no test in CI shows it.
+**Since [a dip is no overload](../decisions/dips.md#what-gained-too-little),** far gateways' p99 was 3.0 to 3.7 s after a steady dip, beside 3.2 to 3.4 for near ones. To reopen windows at once gained nothing in the model, so it was not kept.
+
+**What is left.** The tester's dip was three pauses, and that was not run again. A far gateway gets only one window through between two pauses, by reading. No test in CI shows it.

@@ -1,6 +1,6 @@
 # Z5507: Early copies of transfers fill gateways' windows as an outage begins
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
 **Found by** a model that measured the limits of 0.3.0.
 
@@ -22,4 +22,8 @@ The first second is still lost, so J19 stays open. After short pauses the switch
 
 These runs are of ten cores of a busy machine. `slow.py` is the tester's rig, which takes slices of a core from validator 0 of the lab. `W` is a wide-area scenario under it, `S` is `solo` at 150,000 a second, and `A` is seven validators of which two are `worst`. The switches were a trial patch.
 
-No fix has landed, and no test in CI shows it.
+**Fix.** A gateway's pulse says that it is busy once a batch has queued for 200 ms. And wallets put off their later copy while every gateway ails. [The decision](../decisions/dips.md#copies) has the figures.
+
+**What it cost.** While every gateway's batches are late, a starved gateway's wallets find no spare.
+
+**Tests.** `a_gateway_whose_batches_are_late_invites_no_copies`, in `gateway-rules/tests/gateway/shedding.rs`, and one of an outage in each SDK's rules.

@@ -12,4 +12,4 @@ These unchanged scenarios ran once each, on 32 idle cores with IFMA.
 | `freeze` | It drained at 0.67 of capacity, against 0.9. Every promise held (J19) |
 | `absence` | Passed. A validator missed 90 million transfers, and caught up in 59 s. A wiped one took 42 s. p99 was 53 ms |
 
-No fix has landed, and no test in CI shows it.
+A drain is [no longer taken for an overload](../decisions/dips.md), unless its backlog doubles. `a_slow_drain_after_an_outage_is_no_overload`, in `gateway-rules/tests/gateway/shedding.rs`, shows that. The scenario itself has yet to be run again.

@@ -1,6 +1,6 @@
 # Overload, and siblings that pass only copies
 
-> 2027-01-10, `ef9f22c7`. **Holds.** It amends [One queue](one-queue.md).
+> 2027-01-10, `ef9f22c7`. **Holds.** It amends [One queue](one-queue.md). [Dips](dips.md) has changed when an overload begins.
 
 **The problem.** [At full size](../runs/full-size-0.2.0.md), a slow gateway held up its share of everyone's senders (Z3502). And a queue that is served in order makes every receipt late once more is offered than the network carries (Z3504).
 

@@ -5,7 +5,7 @@
 //!
 //! It sends an *early* copy if its gateway [ails](Condition::Ailing) while another is ready. In an outage none is ready,
 //! and after one all are busy, so neither brings a storm. A Byzantine gateway may seem well and yet hold a transfer for
-//! ever, so after some seconds another is asked in any case. That is put off while every gateway is busy.
+//! ever, so after some seconds another is asked in any case. That is put off while every gateway is busy, or every one ails.
 
 use crate::Condition;
 use lantern_protocol::{api::Code, time::Backoff};
@@ -119,7 +119,8 @@ impl Route {
             return Some(Move::Withdraw(self.leave(index)));
         }
 
-        if now >= self.copy_at && self.put_off + 1 < MAX_COPY_FACTOR && self.all_are_busy(choices) {
+        if now >= self.copy_at && self.put_off + 1 < MAX_COPY_FACTOR && self.none_is_better(choices)
+        {
             self.put_off += 1;
             self.copy_at = now + self.copy_after;
         }
@@ -146,10 +147,10 @@ impl Route {
         Some(Move::Ask(turn.gateway))
     }
 
-    /// Whether those that it asks are busy, and no other is ready.
-    fn all_are_busy(&self, choices: &impl Choices) -> bool {
-        let is_ready = |gateway| choices.condition(gateway) == Condition::Ready;
-        self.asks_the_busy(choices) && !choices.order().into_iter().any(is_ready)
+    /// Whether none is ready, and no other is better off than those that it asks.
+    fn none_is_better(&self, choices: &impl Choices) -> bool {
+        let any_is = |it| (choices.order().into_iter()).any(|other| choices.condition(other) == it);
+        !any_is(Condition::Ready) && (self.asks_the_busy(choices) || !any_is(Condition::Busy))
     }
 
     fn asks_the_busy(&self, choices: &impl Choices) -> bool {

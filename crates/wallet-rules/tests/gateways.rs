@@ -67,7 +67,17 @@ fn neither_a_backlog_nor_an_outage_nor_its_end_brings_an_early_copy() {
     for conditions in [[Busy, Ready, Ready], [Ailing; 3], [Ailing, Busy, Busy]] {
         assert_eq!(moves(&mut route, 4_999, conditions), []);
     }
-    assert_eq!(moves(&mut route, 5_000, [Ailing; 3]), [Ask(1)]);
+    assert_eq!(moves(&mut route, 5_000, [Ailing, Busy, Busy]), [Ask(1)]);
+}
+
+/// J19. Each copy would cost two gateways their time, just as the backlog drains.
+#[test]
+fn in_an_outage_a_copy_is_put_off_but_not_for_ever() {
+    let mut route = waiting();
+    for at in [5_000, 10_000, 15_000] {
+        assert_eq!(moves(&mut route, at, [Ailing; 3]), []);
+    }
+    assert_eq!(moves(&mut route, 20_000, [Ailing; 3]), [Ask(1)]);
 }
 
 #[test]

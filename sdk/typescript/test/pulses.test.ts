@@ -87,6 +87,14 @@ test("while every gateway is busy a copy is put off, but not for ever", async (t
   );
 });
 
+test("so it is in an outage, until another gateway is better off (J19)", async (t) => {
+  assert.equal(await requests(t, () => ["ailing", 10], 21_000), "ask 0, ask 1 at 20.0 s");
+  assert.equal(
+    await requests(t, (place, now) => [place > 0 && now > 6000 ? "busy" : "ailing", 10], 16_000),
+    "ask 0, ask 1 at 10.0 s",
+  );
+});
+
 test("a client remembers a gateway that has no quorum", async (t) => {
   const asked: string[] = [];
   const cutOff = await serve(t, async ({ url }, response) => {
