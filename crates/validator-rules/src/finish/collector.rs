@@ -9,7 +9,7 @@
 //! Peers charge us for all that we send, and our polls wait behind it. Byzantine holders can hand over any amount, so
 //! what we send on is bounded: few proofs and certificates go to everyone, and the window shrinks while most peers are slow to answer.
 
-use super::pacing::{Pacing, Window, budget, finishable_locks, frozen_per_period};
+use super::pacing::{Pacing, Window, finishable_locks, frozen_per_period};
 use crate::{
     Source,
     event::Event,
@@ -86,24 +86,27 @@ pub(super) struct Collector {
 }
 
 impl Collector {
+    /// Takes the first so many `leaves` of a holder's batch. It will send the rest again.
     pub fn on_handed_over(
         &mut self,
         replica: &mut Replica,
         net: &mut Net,
         holder: ValidatorId,
         signed: &SignedBatch,
+        leaves: usize,
     ) {
-        self.lock_what_is_new(replica, holder, signed);
+        let transfers = &signed.batch.transfers()[..leaves];
+        self.lock_what_is_new(replica, holder, signed, leaves);
 
         // The holder may have missed these proofs when they were found, and not all are sent to everyone.
         let announced: BTreeSet<_> = self.found.iter().map(|proof| proof.lane()).collect();
-        let known: Vec<_> = senders_of(signed)
+        let known: Vec<_> = senders_of(transfers)
             .filter(|sender| !announced.contains(sender))
             .flat_map(|sender| replica.findings(&sender).collect::<Vec<_>>())
             .collect();
         tell(replica, net, Audience::One(holder), &known);
 
-        self.gather(replica, holder, signed);
+        self.gather(replica, holder, transfers);
     }
 
     /// Has everyone told of a new `proof` at the next tick, unless they have lately been told of too many.
@@ -114,18 +117,20 @@ impl Collector {
         }
     }
 
-    /// Locks the runs of `signed` that hold a transfer which we have neither settled nor locked. Most holders send the
+    /// Locks the runs within those `leaves` that hold a transfer which we have neither settled nor locked. Most holders send the
     /// same ones, and a Byzantine holder can send any that it overhears, so the others must cost us no memory.
     fn lock_what_is_new(
         &mut self,
         replica: &mut Replica,
         holder: ValidatorId,
         signed: &SignedBatch,
+        leaves: usize,
     ) {
         let transfers = signed.batch.transfers();
         let mut new = Vec::new();
         let mut tried_at = Vec::new();
-        for run in signed.batch.runs() {
+        for run in signed.batch.runs().take_while(|run| run.start < leaves) {
+            let run = run.start..run.end.min(leaves);
             let sender = transfers[run.start].lane();
             let locked = replica.safety().locks().of(&sender);
             let is_known = |transfer: &Transfer| {
@@ -161,15 +166,15 @@ impl Collector {
         }
     }
 
-    /// Notes the senders in a holder's batch whose transfers we have locked, for the next batch that we issue.
-    pub fn gather(&mut self, replica: &Replica, holder: ValidatorId, signed: &SignedBatch) {
+    /// Notes the senders of a holder's `transfers` that have locks here, for the next batch that we issue.
+    pub fn gather(&mut self, replica: &Replica, holder: ValidatorId, transfers: &[Transfer]) {
         if self.senders.values().all(Vec::is_empty) {
             self.issue_at = replica.now().steady + GATHER_DELAY;
         }
 
         let theirs = self.senders.entry(holder).or_default();
         theirs.extend(
-            senders_of(signed).filter(|sender| replica.safety().locks().of(sender).is_some()),
+            senders_of(transfers).filter(|sender| replica.safety().locks().of(sender).is_some()),
         );
         theirs.truncate(MAX_BATCH);
     }
@@ -209,7 +214,7 @@ impl Collector {
         let unanswered = self.rounds.iter().filter(|(_, round)| !round.is_timed);
         let room = (self.window).room(unanswered.map(|(header, _)| header.leaves as usize));
         if now >= self.issue_at && room > 0 && !self.senders.is_empty() {
-            let stuck = self.take_gathered(replica, pacing, budget(replica, room));
+            let stuck = self.take_gathered(replica, pacing, pacing.share.budget(replica, room));
             for signed in super::in_batches(replica, stuck, MAX_COLLECTED) {
                 self.issue(replica, net, signed);
             }
@@ -241,7 +246,7 @@ impl Collector {
         let round = VoteRound {
             own_vote: Some(vote.map(lantern_safety::Consent::sign)),
             batch: Some(signed.batch.clone()),
-            senders: senders_of(&signed).collect(),
+            senders: senders_of(signed.batch.transfers()).collect(),
             issued_at: replica.now().steady,
             ..VoteRound::default()
         };
@@ -443,7 +448,7 @@ fn tell(replica: &Replica, net: &mut Net, to: Audience, findings: &[Finding]) {
     }
 }
 
-fn senders_of(signed: &SignedBatch) -> impl Iterator<Item = Lane> {
-    let transfers = signed.batch.transfers();
-    signed.batch.runs().map(|run| transfers[run.start].lane())
+fn senders_of(transfers: &[Transfer]) -> impl Iterator<Item = Lane> {
+    let runs = transfers.chunk_by(|a, b| a.sender == b.sender);
+    runs.map(|run| run[0].lane())
 }

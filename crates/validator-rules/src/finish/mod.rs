@@ -6,12 +6,13 @@
 //!
 //! Under overload every lock looks stuck, and to finish them all would add to the overload. So the timeout grows with
 //! the backlog, each account's tries back off, and wait for one that is under way (`under_way.rs`).
-//! And a period's work is capped, the more so for a collector that is slow to answer. Within that cap, what reads wait for
+//! And a period's work is capped, the more so while payments wait here (`share.rs`), or for a collector that is slow to answer. Within that cap, what reads wait for
 //! has half, and what will probably never settle goes last. `replica/overdue.rs` keeps each line fair among callers.
 
 mod collector;
 mod pacing;
 mod rota;
+mod share;
 mod under_way;
 
 use super::{
@@ -36,8 +37,8 @@ use lantern_protocol::{
     Batch, Header, Lane, SignedBatch, SignedTransfer, Slot, ValidatorId, Vote,
     wire::{Request, VoteRefusal},
 };
-use lantern_safety::{Duration, Hasher, Instant};
-use pacing::{Pacing, budget, finishable_locks, frozen_per_period, room_at};
+use lantern_safety::{Duration, Hasher, Instant, WallTime};
+use pacing::{Pacing, finishable_locks, frozen_per_period, room_at};
 use rota::Rota;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -81,12 +82,14 @@ impl Finisher {
         }
 
         let now = replica.now().steady;
-        let budget = budget(replica, TRANSFERS_PER_PERIOD);
+        self.pacing.share.begin_period(replica);
+        let budget = self.pacing.share.budget(replica, TRANSFERS_PER_PERIOD);
         let timeout = self.pacing.lock_timeout() + replica.queue_delay();
         let strangers = self.pacing.strangers_timeout(replica) + replica.queue_delay();
+        let head_start = self.pacing.share.others_head_start() - replica.queue_delay();
         let of_source = |source| match source {
-            Source::Stranger(_) => strangers,
-            _ => timeout,
+            Source::Stranger(_) => strangers + head_start,
+            _ => timeout + head_start,
         };
         replica.age_locks(of_source, budget);
 
@@ -149,7 +152,7 @@ impl Finisher {
         for (collector, mut room) in collectors {
             if collector == replica.me() {
                 for batch in &batches {
-                    self.collector.gather(replica, collector, batch);
+                    (self.collector).gather(replica, collector, batch.batch.transfers());
                 }
                 continue;
             }
@@ -178,7 +181,7 @@ impl Finisher {
             return;
         }
         for batch in in_batches(replica, openings, FEW) {
-            self.collector.gather(replica, replica.me(), &batch);
+            (self.collector).gather(replica, replica.me(), batch.batch.transfers());
         }
     }
 
@@ -299,7 +302,13 @@ impl Finisher {
         holder: ValidatorId,
         signed: &SignedBatch,
     ) {
-        self.collector.on_handed_over(replica, net, holder, signed);
+        // A short one costs little, and must get through even from a holder whose clock is slow.
+        let length = signed.signatures.len();
+        if length > FEW && is_stale(replica, &signed.batch) {
+            return;
+        }
+        let leaves = self.pacing.share.of_handed_over(length);
+        (self.collector).on_handed_over(replica, net, holder, signed, leaves);
     }
 
     pub fn on_rejected(&self, replica: &mut Replica, peer: ValidatorId, id: u64) {
@@ -318,6 +327,12 @@ impl Finisher {
         self.collector
             .on_vote(replica, net, &mut self.pacing, header, vote);
     }
+}
+
+/// Whether the holder of this `batch` has tried again since, if it is honest. Liars' batches wait for minutes, as they are in debt.
+fn is_stale(replica: &Replica, batch: &Batch) -> bool {
+    let skew = Duration(replica.network().parameters().skew_ms);
+    WallTime(batch.header().issued) < replica.now().wall - (MAX_RETRY + skew)
 }
 
 /// A batch has one run for each account, so this keeps one lane of each. It is drawn afresh each time, so that a lane which

@@ -1,6 +1,6 @@
 //! Back-pressure on finishing: how long to wait before a try, and how much to take on. Holders and collectors share it.
 
-use super::under_way::UnderWay;
+use super::{share::Share, under_way::UnderWay};
 use crate::{
     replica::Replica,
     tuning::{
@@ -25,6 +25,7 @@ pub(super) struct Pacing {
     /// How many transfers have settled, and when that last changed.
     settled: (u64, Instant),
     pub under_way: UnderWay,
+    pub share: Share,
 }
 
 impl Pacing {
@@ -34,6 +35,7 @@ impl Pacing {
             slowest_round: Default::default(),
             settled: Default::default(),
             under_way: UnderWay::new(hasher),
+            share: Share::default(),
         }
     }
 
@@ -175,13 +177,6 @@ impl Window {
         let repaid = ALWAYS_AFFORDABLE / faults.max(1);
         self.0 = size.clamp(repaid.min(MAX_COLLECTED), TRANSFERS_PER_PERIOD + repaid);
     }
-}
-
-/// The part of `most` that a period may take on. It shrinks once our own queue is long enough to make certificates late,
-/// since most of what is then overdue is still with its gateway.
-pub(super) fn budget(replica: &Replica, most: usize) -> usize {
-    let [prompt, queue] = [PROMPT_CERTIFICATE, replica.queue_delay()].map(|time| time.0.pow(2));
-    (most as u64 * prompt).div_ceil(prompt + queue) as usize
 }
 
 /// The part of a `budget` to hand to a collector that takes `poll_time` to answer us.

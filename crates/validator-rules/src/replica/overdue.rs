@@ -301,11 +301,8 @@ impl Overdue {
     pub(super) fn end_first_tries(&mut self) {
         let (time, many) = (self.time.elapsed, self.newly_frozen.len());
         self.newly_frozen.retain(|sender, first| {
-            let Some(account) = self.accounts.get_mut(sender) else {
-                return false;
-            };
             let goes_on = time < first.began + FIRST_TRY_OF_FROZEN || first.lacks_votes(time, many);
-            if !goes_on {
+            if !goes_on && let Some(account) = self.accounts.get_mut(sender) {
                 // Its tries have not backed off, so an outage may have added any number.
                 account.tries = account.tries.min(TRIES_BEFORE_BACKOFF + 1);
             }
@@ -329,6 +326,7 @@ impl Overdue {
 
     pub fn forget(&mut self, sender: &Lane) {
         self.remove(sender);
+        self.end_first_try(sender);
     }
 
     /// Counts a try that was made `now`, with the account's `next` slot open, and schedules another.

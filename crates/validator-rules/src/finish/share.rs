@@ -1,0 +1,56 @@
+//! Finishing's share of a validator that is short of time.
+//!
+//! With `f` silent, every quorum needs this validator's vote. None needs it to hand over or to collect: most of what is overdue
+//! here has other holders, and each period has another collector. So while gateways' messages wait, it lets other holders go first,
+//! and takes little of what it is handed. What is left, it does in proportion to the payments that it settles.
+//!
+//! That is never nothing, since all may be short of time, and it may be the only holder.
+
+use crate::{
+    replica::Replica,
+    tuning::{
+        finish::{LEAST_SHARE, SETTLED_PER_FINISHED, SHORT_OF_TIME_AT, SHORT_OF_TIME_FOR},
+        replica::PROMPT_CERTIFICATE,
+    },
+};
+use lantern_core::PROMPT;
+use lantern_safety::{Duration, Instant};
+
+#[derive(Debug, Default)]
+pub(super) struct Share {
+    /// How many transfers had settled when the period began.
+    settled: u64,
+    is_short_until: Instant,
+    /// The most transfers that this period may take on, if we are short of time.
+    limit: Option<usize>,
+}
+
+impl Share {
+    pub fn begin_period(&mut self, replica: &Replica) {
+        let (settled, now) = (replica.safety().ledger().transfers(), replica.now().steady);
+        let earned =
+            (settled - std::mem::replace(&mut self.settled, settled)) / SETTLED_PER_FINISHED;
+        if replica.queue_delay() >= SHORT_OF_TIME_AT {
+            self.is_short_until = now + SHORT_OF_TIME_FOR;
+        }
+        self.limit = (now < self.is_short_until).then_some(LEAST_SHARE.max(earned as usize));
+    }
+
+    /// How much longer than other holders we wait at least, so that they see to what we both hold. A read cuts that short.
+    pub fn others_head_start(&self) -> Duration {
+        self.limit.map_or(Duration::ZERO, |_| PROMPT)
+    }
+
+    /// How many to take, of so many `transfers` in a holder's batch.
+    pub fn of_handed_over(&self, transfers: usize) -> usize {
+        self.limit.map_or(transfers, |_| transfers.min(LEAST_SHARE))
+    }
+
+    /// The part of `most` that a period may take on. It also shrinks once our own queue is long enough to make certificates late,
+    /// since most of what is then overdue is still with its gateway.
+    pub fn budget(&self, replica: &Replica, most: usize) -> usize {
+        let [prompt, queue] = [PROMPT_CERTIFICATE, replica.queue_delay()].map(|time| time.0.pow(2));
+        let part = (most as u64 * prompt).div_ceil(prompt + queue) as usize;
+        self.limit.map_or(part, |limit| limit.min(part))
+    }
+}
