@@ -77,6 +77,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Compact reads](decisions/compact-reads.md) | A read in one round is unsound. Proofs are binary, and a quiet account waits for no busy one. | Holds |
 | [Reads and finishing under attack](decisions/reads-under-attack.md) | Callers' locks take turns, each query of a read is answered by itself, and barriers go from peer to peer. | Holds |
 | [Finishing beside a slow validator](decisions/slow-rounds.md) | A majority sizes a collector's window, and holders wait for a try that is under way. | Holds |
+| [What an attack costs an honest validator](decisions/cheap-under-attack.md) | Barred strangers are refused at the socket, liars are sent to last, and finishing has a share. | Holds |
 | [Voting again for what has settled](decisions/settled-resends.md) | A validator remembers 11 million settled slots, so that it can vote again for a resent transfer. | Holds |
 | [Sparing the slowest validator](decisions/vouching.md) | A validator that is behind trusts `f + 1` votes for the senders' signatures. | Holds |
 | [Votes are lists of Ed25519 signatures, not BLS aggregates](decisions/vote-signatures.md) | BLS was built too. Its receipts are smaller, but Byzantine validators can raise its cost. | Holds |

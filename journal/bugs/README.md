@@ -1040,10 +1040,11 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5500](Z5500-a-dip-is-treated-as-an-overload.md) | 2 | A dip of a few seconds in one validator is treated as an overload, so payments wait twice as long, or more | Fixed |
 | [Z5704](Z5704-split-breaks-p5.md) | 2 | The scenario `split` breaks P5 | Open |
 | [Z5501](Z5501-half-the-rules-thread-does-other-work.md) | 2 | Reads take a quarter of a slow validator's capacity | Partly fixed |
-| [Z5503](Z5503-finishing-has-no-share.md) | 2 | Under attack, finishing takes up to a third of a slow validator's capacity | Open |
+| [Z5503](Z5503-finishing-has-no-share.md) | 2 | Under attack, finishing takes up to a third of a slow validator's capacity | Fixed |
 | [Z5502](Z5502-far-gateways-wait-longest.md) | 3 | After a dip, far gateways and busy senders wait longest | Partly fixed |
 | [Z5504](Z5504-a-strangers-batch-is-checked-and-refused.md) | 3 | A stranger's batch is verified before it is refused | Fixed |
-| [Z5505](Z5505-liars-queues-are-read-slowly.md) | 3 | Liars' queues are still read minutes after an attack, though no payment waits | Open |
+| [Z5505](Z5505-liars-queues-are-read-slowly.md) | 3 | Liars' queues are still read minutes after an attack, though no payment waits | Partly fixed |
+| [Z7360](Z7360-liars-are-sent-a-batch-first.md) | 3 | Liars are sent each batch ahead of the validators whose votes are needed | Fixed |
 | [Z5507](Z5507-early-copies-fill-the-windows.md) | 3 | Early copies of transfers fill gateways' windows as an outage begins | Fixed |
 | [Z5508](Z5508-solo-can-hang.md) | 3 | The lab's `solo` can hang after a backlog | Fixed |
 | [Z7340](Z7340-a-vote-needs-the-rules-twice.md) | 3 | A vote needs the rules' thread a second time, after its sync | Fixed |

@@ -1,15 +1,16 @@
 # Z5503: Under attack, finishing takes up to a third of a slow validator's capacity
 
-> 2027-01-10, `6b8a55a2`. Rank 2. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 2. **Fixed.**
 
 **Found by** a model that measured the limits of 0.3.0.
 
-It took **16 to 35%** of the slow rules' thread, against 6% in calm. Most of that is the validator's own work as a holder and a collector, which no quorum needs. In one run, finishing a hostile transfer cost it about 5 µs, and a payment 0.65.
+**How it showed.** Among seven, with two `worst` and hostile senders, finishing took 16 to 35% of a slow validator's rules' thread, against 6% in calm. Most of that was its own work as a holder and a collector, which no quorum needs.
 
-**Cause**, as read: `budget`, in `finish/pacing.rs`, still allows three quarters of 2,048 a period beside a queue of 200 ms. Ticks are free in the fair queue. And `Debts::repay` forgives what the median peer owes, which hostile senders raise.
+**The cause.** Its budget still allowed three quarters of 2,048 a period beside a queue of 200 ms, and a collector went over all that it was handed. A first trial capped the holder at 64, and the share hardly fell.
 
-**Cure tried:** `busy_holder=64` caps a period while gateways wait. p99 went from 7,799; 1,081; 5,308 to 696; 328; **7,864.** Finishing's share hardly fell, so **the gain is not shown.** Reads still took seconds (Z702).
+**The fix** is `finish/share.rs`. While gateways wait, a validator lets other holders go first, takes little of what it is handed, and does the rest in proportion to what it settles.
+That work fell from 13 to 24% of the thread to 7 to 12%. **No gain in p99 was shown:** see [the runs](../decisions/cheap-under-attack.md#3-finishing-has-a-share). Its votes on others' batches are as before, since quorums need them.
 
-These runs are of ten cores of a busy machine. `slow.py` is the tester's rig, which takes slices of a core from validator 0 of the lab. `W` is a wide-area scenario under it, `S` is `solo` at 150,000 a second, and `A` is seven validators of which two are `worst`. The switches were a trial patch.
+**The cost.** A transfer that only slow validators hold, and that no read waits for, takes up to a second longer. If all that hold a flood have a backlog, it is finished at a fiftieth of their payments, or 640 a second if that is more.
 
-No fix has landed, and no test in CI shows it.
+**The tests** are in `sim/tests/traps/finishing_share.rs`. The three of a slow holder or collector fail without the share.
