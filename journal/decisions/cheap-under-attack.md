@@ -6,7 +6,7 @@
 At full size, with 33 `worst` validators and 6,000 hostile senders a second, payments' p99 was 1.4 s. A validator took 261% of a core, against 164% beside 33 dark, and its verifying threads 146% against 92%.
 Every quorum needs every honest validator, so whichever is short of time sets the tail.
 
-All runs below had no LTO, and eight cores of a shared Zen 5 with IFMA. Old and new took turns. Nothing was run among 100.
+All runs below had no LTO, and eight cores of a shared Zen 5 with IFMA. Old and new took turns. Only the last table is of a committee of 100.
 
 ## Who got the time
 We counted processor time by class and kind of message. The first column is validator 0 of command A, below. The second is an unslowed validator among 22, at 8,000 a second, after the first change. Each is one run.
@@ -56,6 +56,18 @@ We had expected a third of the thread. But a starved validator ticks only once o
 
 - **To pass its turn altogether** was not built. A validator cannot tell that it alone is slow, and if all passed, nothing would be finished.
 - **The cost:** if every holder has a backlog, a flood is finished at 3,000 a second beside the full load, and not at up to 20,000.
+
+## At full size, with only the first change
+`2e467ad2` had that, and other work on speed. In one run under attack, payments' p99 was 786 ms, and reads' was 7.9 s, against 4 to 4.8 in 0.3.0. These are the median validator's `work_seconds_total` over 20 s. They count time off the core too.
+
+| % of one thread | 33 dark | Under attack |
+|---|---|---|
+| Verifying for gateways; peers; strangers | 93; 5; 2 | 108; 20; 8 |
+| Lookups for peers | 0 | 18 |
+| The rules for gateways; peers; strangers | 17; 3; 1 | 21; 10; 3 |
+| The rules' own work, mostly ticks | 10 | 16 |
+
+So peers now take more than we had argued, and strangers little. Ticks may have a sixth of the thread, and have it. Each step of a read waits for a tick, so that may be why reads are slow. It is a lead only.
 
 ## What still stands in the way
 - **Liars get an eighth of a core** until gateways wait 40 ms, and then a sixteenth of what those get. To refuse the lab's long batches or its scans would only beat this liar, since the same time can be taken with honest-looking requests.
