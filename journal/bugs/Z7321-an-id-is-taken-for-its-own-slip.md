@@ -10,4 +10,4 @@
 
 **The fix.** The second transaction looks for the id itself first. That costs one lookup.
 
-**Test.** `an_id_that_is_signed_during_its_own_check_is_not_taken_for_another_spelling`.
+**Test.** `an_id_that_is_signed_during_its_own_check_is_not_taken_for_another_spelling`. Without the fix it failed in three runs of five, since it cannot force the order of two transactions.

@@ -40,8 +40,32 @@ Strangers' and peers' locks are still listed at once, so a crashed sender's is h
 | Strike known entries from peers' pages on the verifying threads | Not built. It is 3% of the thread, and a cursor's safety would then rest on a copy of the feed that can outlive a load |
 | A thread for reads | Not built. Round one reads the locks, and round two the ledger, which the rules change at every step |
 
+## What each gained
+
+These are percent of the thread's samples, in one profile of each. Other work left the thread between the builds, so the last row is the yardstick. The two changes were not timed apart.
+
+| | `353cb446` | The wrong guess | `224b07b9` |
+|---|---|---|---|
+| Passes and waits | 10.3 | 11.1 | 9.1 |
+| Building pushes | 2.0 | 0.2 | 0.4 |
+| Encoding and queueing replies. Votes left between the last two | 9.5 | 6.6 | 2.9 |
+| Round two | 4.4 | 4.5 | 5.0 |
+| Taking in peers' pushes and pages | 4.4 | 4.5 | 5.2 |
+| Voting and settling | 37.5 | 41.2 | 43.7 |
+
+Against that yardstick, **the pushes saved about 5% of the thread, and waiting by the batch only 2.5%.** We had expected 7% of that one. With a batch every 1.5 ms, most batches pay a shop only once or twice, so the work for each batch is not much less than for each lock.
+On `224b07b9` the thread took 1.95; 1.76; 1.94 µs a transfer, and 1.53; 1.32; 1.55 with no reads, in turn. **So reads still take a fifth of it.** We did not run it with stolen time.
+
+Half of what waits still cost is two lookups of each batch by its header. Dropping a settled batch without them, by one mark of how far certificates have come, is the next thing to try.
+
 ## What stands in the way of a shorter read
 
 A read's p99 is that of busy shops, which nearly always have a crashed sender's lock open. It did not move: 1,163 ms in every run above.
 With `f` dark nobody can tell that lock from a hidden certificate, so [it must be finished](compact-reads.md#what-stands-in-the-way-of-500-ms): two round trips and a period, between the read's first trip and its last two. Only quicker finishing shortens that, or [Z702](../bugs/Z702-slow-reads-under-attack.md).
+
+**Under attack at full size it got worse,** before these changes: one run of `2e467ad2` had 7.9 s, where 0.3.0 had 4.1 and 4.8. Abandoned transfers took 2.9 s at p99, and 5.4 at most, and a shop's read waits for the slowest of many. **We did not find the cause.** Its metrics give two leads:
+
+- Ticks took 16% of a core at the median validator and 17.6% at most, which is their cap of a sixth. So they were long and rare, and a read advances only in ticks.
+- 630 accounts froze a second, and 320 are tried. While at most 1,024 are newly frozen, reads wait for each one's first votes, and not just for a second. That rate lies near the edge.
+
 A payer [no longer waits for any of it](quiet-reads.md).

@@ -65,6 +65,8 @@ Three runs each, in turn, on eight cores of a shared Zen 5 with IFMA. Only 0.3.0
 So the read costs 140 to 160 ms less, and is now a round trip. The feed costs nothing. The lab's order names itself, so it pays no marker, and 0.4.0's wallet takes the same steps as 0.3.0's. Its builds were slower here in every row, which we put down to LTO, and did not check.
 With twice the gateways and five times the load, those cores were full, and a tap took 1,024 / 1,755, against 1,802 / 2,678 (the emulator fell behind) and 1,737 / 2,410. That is one run each.
 
+**At full size,** one run of `2e467ad2` had a tap's median at 557 ms and its p99 at 893, where payments' p99 was 729, since one gateway was short of time. Under attack those were 664, 1,196 and 786, while whole reads took 7.9 s.
+
 **Where it does not suit,** among four on one machine with no delay. These are one run each of `bench --validators 4 --faulty 1:dark --wallets 2000 --rate 100 --sdk-wallets 20 --seconds 6`, with real processes of both releases. None had a violation.
 
 | Wallet, gateway, validators | New, new, new | New, new, 0.3.0 | New, 0.3.0, new | New, 0.3.0, 0.3.0 | 0.3.0, new, new | All 0.3.0 |
