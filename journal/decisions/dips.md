@@ -94,6 +94,11 @@ A wallet whose own gateway hangs through an outage can now reach a busy one up t
 
 **That far gateways' windows were the cause of [Z5502](../bugs/Z5502-far-gateways-wait-longest.md) was a wrong guess,** for a steady dip. With no shedding, their p99 is within 360 ms of the near ones', though 220 ms further from the slow validator. Near capacity, in that one pair, it was 1,049 against 447.
 
+## At full size
+
+These are one run each of `2e467ad2`, in which wallets still copied in an outage. Half of one validator stolen for 5 s gave a p99 of 488 ms, and nobody was refused.
+After a region's cut of 8 s, the network was normal in 9 to 12 s, and wallets had sent 941,000 copies. The slowest rules' thread held the drain to 370,000 a second.
+
 ## What stands in the way
 
 - **Two seconds in a dip.** Money that is spent on arrival waits for its funding, and then for a round of its own. In a dip whose other payments took at most 1.9 s, those took 2.9.

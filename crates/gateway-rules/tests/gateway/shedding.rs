@@ -263,7 +263,7 @@ fn a_slow_drain_after_an_outage_is_no_overload() {
     payers.offer(90, 8, |_| 1);
     set_links(&mut payers.world, 0..1, 0..2, true);
     payers.world.cost_us = payers.world.cost_us * 3 / 2;
-    payers.offer(90, 10, |_| 1);
+    payers.offer(90, 16, |_| 1);
     assert_eq!(payers.refused.len(), 0);
 }
 
