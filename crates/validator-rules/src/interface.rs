@@ -10,6 +10,7 @@ use super::{
     caller::{Caller, Connection},
     disk::{DiskPressure, VotingReserve},
     event::Event,
+    held_vote::LateVote,
     jobs::{Done, Job},
     replica::{Defences, Located},
 };
@@ -35,6 +36,8 @@ pub enum Input {
     Reply(ValidatorId, Verified<ReplyFrame>, Generation),
     /// Every record before this index is durable.
     Synced(u64),
+    /// A vote that the driver [took](super::Machine::take_vote), and could not [release](super::HeldVote::release).
+    LateVote(Box<LateVote>),
     /// The anchor has confirmed a round.
     Anchored(Confirmed),
     /// The anchor's latest answer follows a [break](super::Continuity::is_break). This comes before the round that it confirms.

@@ -8,7 +8,7 @@ const LAYERS: &[&[&str]] = &[
         "caller", "disk", "event", "memory", "tuning", "weight", "witness",
     ],
     &["replica"],
-    &["jobs", "budget", "fetching", "standing"],
+    &["jobs", "budget", "fetching", "standing", "held_vote"],
     &["interface"],
     &["net"],
     &["follow"],

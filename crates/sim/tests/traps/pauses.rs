@@ -306,7 +306,36 @@ fn two_snapshots_do_not_clear_each_other() {
     }
 }
 
-/// Bug Z7090. The same, but validator 1 has an anchor, which does not answer.
+/// What is left of Z7000: validator 2 was also cut off for a while as the snapshots were taken.
+#[test]
+#[should_panic(expected = "the snapshots clear each other")]
+fn nor_do_two_that_were_out_of_touch_with_the_witness() {
+    let spends_twice = |silent_for| {
+        let mut cluster = honest_cluster();
+        cluster.run(1_000);
+        cluster.isolate(2);
+        cluster.run(silent_for);
+        let images = [0, 1].map(|id| cluster.image(id));
+        cluster.heal();
+        cluster.isolate(3);
+        cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 100), HONEST);
+        cluster.run(60_000);
+
+        scatter(&mut cluster);
+        for (id, image) in (0..).zip(images) {
+            cluster.resume_image(id, image);
+        }
+        for (one, other) in [(0, 1), (0, 3), (1, 3)] {
+            cluster.mend(one, other);
+        }
+        cluster.run(30_000);
+        spends_again(&mut cluster, &[0, 1, 3], &[])
+    };
+    assert!(!spends_twice(5_000));
+    assert!(!spends_twice(15_000), "the snapshots clear each other");
+}
+
+/// Bug Z7090. As in Z7000, but validator 1 has an anchor, which does not answer.
 #[test]
 fn nor_does_an_anchored_snapshot_clear_another() {
     beside_an_anchored_snapshot(|cluster, image| cluster.resume_image(1, image));
@@ -448,4 +477,66 @@ fn a_question_that_is_lost_after_a_pause_is_soon_asked_again() {
     assert!(!has_denials(&cluster));
     cluster.heal();
     assert!(cluster.run_until(150, has_denials));
+}
+
+/// Whether validator 0 sends a vote that was waiting for its sync when `meanwhile` began. The payment must then succeed.
+fn sends_its_held_vote(is_listed: bool, meanwhile: fn(&mut Cluster)) -> bool {
+    let mut cluster = honest_cluster();
+    if is_listed {
+        cluster.list(cluster.client());
+    }
+    cluster.run(1_000);
+    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
+    let end = cluster.disk(0).end();
+    let id = cluster.tell(cluster.client(), [0], Request::Vote(batch));
+    assert!(cluster.run_until(1_000, |it| it.disk(0).end() > end));
+    meanwhile(&mut cluster);
+    let reply = cluster.await_reply(id, cluster.now() + 2_000);
+    cluster.skew(0, 0);
+    cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 100), HONEST);
+    matches!(reply, Some((_, Reply::Vote { .. })))
+}
+
+fn sleep(cluster: &mut Cluster, span: u64) {
+    cluster.pause(0, span);
+    cluster.run(span);
+}
+
+/// Bug Z7480. If it is a snapshot, the original may have been killed before that sync, and have voted for a rival since.
+#[test]
+fn a_vote_that_was_held_at_a_pause_never_leaves() {
+    for is_listed in [true, false] {
+        assert!(!sends_its_held_vote(is_listed, |it| sleep(it, 12_000)));
+        assert!(!sends_its_held_vote(is_listed, |it| it.skew(0, 12_000)));
+    }
+}
+
+#[test]
+fn a_slow_sync_alone_loses_no_vote() {
+    for is_listed in [true, false] {
+        assert!(sends_its_held_vote(is_listed, |_| {}));
+        assert!(sends_its_held_vote(is_listed, |it| sleep(it, 3_000)));
+        assert!(sends_its_held_vote(is_listed, |it| {
+            it.pause(0, 12_000);
+            keep_vigil(it, &[0], 12_000);
+        }));
+    }
+}
+
+/// Bug Z7482. Validator 0 ends a pause on the others' word, and has yet to hear validator 2 again when the next begins.
+#[test]
+fn our_own_pause_is_no_silence_of_a_witness() {
+    let mut cluster = honest_cluster();
+    cluster.run(1_000);
+    cluster.pause(0, 60_000);
+    cluster.run(59_000);
+    cluster.isolate(2);
+    cluster.run(3_000);
+    assert!(!cluster.validator(0).safety().awaits_denials());
+
+    pause_together(&mut cluster, &[0, 1]);
+    let is_cleared = |it: &Cluster| !it.validator(0).safety().awaits_denials();
+    assert!(!cluster.run_until(5_000, is_cleared));
+    cluster.heal();
+    assert!(cluster.run_until(5_000, is_cleared));
 }

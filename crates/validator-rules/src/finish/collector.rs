@@ -238,6 +238,11 @@ impl Collector {
         }
     }
 
+    /// Gives up its batches, with its own votes on them. Holders will hand those transfers over again.
+    pub fn forget_rounds(&mut self) {
+        self.rounds.clear();
+    }
+
     fn issue(&mut self, replica: &mut Replica, net: &mut Net, signed: SignedBatch) {
         let Ok((vote, _)) = replica.vote(&signed, Source::Validator(replica.me())) else {
             return;

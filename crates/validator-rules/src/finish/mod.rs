@@ -291,6 +291,10 @@ impl Finisher {
 
 /// As a collector.
 impl Finisher {
+    pub fn forget_rounds(&mut self) {
+        self.collector.forget_rounds();
+    }
+
     pub fn collect(&mut self, replica: &mut Replica, net: &mut Net) {
         self.collector.tick(replica, net, &self.pacing);
     }

@@ -3,9 +3,9 @@
 //! A held message is a [`Pending`], so this module cannot let one out early even by mistake. It only keeps them in
 //! order, asks for the syncs that will open them, and counts their memory.
 
-use super::HeldVote;
 use crate::{
     caller::{Return, Source},
+    held_vote::HeldVote,
     interface::{Audience, Effect},
     replica::Replica,
     tuning::net::{MAX_HELD_BYTES, MAX_HELD_MESSAGES},
@@ -36,10 +36,17 @@ pub(super) struct Size {
 }
 
 #[derive(Debug)]
+struct Held {
+    pending: Pending<Outgoing>,
+    size: Size,
+    is_message: bool,
+}
+
+#[derive(Debug)]
 pub(super) struct EffectQueue {
     /// Each with the end of the log when it became ready. The driver gets the records before that first.
     ready: VecDeque<(LogIndex, Effect)>,
-    held: VecDeque<(Pending<Outgoing>, Size)>,
+    held: VecDeque<Held>,
     held_size: Size,
     votes: VecDeque<HeldVote>,
     /// A sync has been asked for up to here.
@@ -74,10 +81,29 @@ impl EffectQueue {
 
     /// Sends `pending` as soon as the log lets it be opened.
     pub fn send_when_durable(&mut self, replica: &Replica, pending: Pending<Outgoing>, size: Size) {
+        self.hold(replica, pending, size, true);
+    }
+
+    /// The same, for an effect that is no message.
+    pub fn hold_effect(&mut self, replica: &Replica, effect: Pending<Effect>, size: Size) {
+        self.hold(replica, effect.map(Outgoing::Other), size, false);
+    }
+
+    fn hold(
+        &mut self,
+        replica: &Replica,
+        pending: Pending<Outgoing>,
+        size: Size,
+        is_message: bool,
+    ) {
         match replica.safety().wal().release(pending) {
             Ok(outgoing) => self.send(replica, outgoing),
             Err(pending) => {
-                self.held.push_back((pending, size));
+                self.held.push_back(Held {
+                    pending,
+                    size,
+                    is_message,
+                });
                 self.held_size.messages += size.messages;
                 self.held_size.bytes += size.bytes;
                 self.request_sync(replica);
@@ -92,6 +118,19 @@ impl EffectQueue {
         self.send_when_durable(replica, replica.safety().wal().hold(Outgoing::Vote), size);
     }
 
+    /// Drops every message that waits for the disk. Jobs and reloads stay.
+    pub fn drop_messages(&mut self) {
+        self.votes.clear();
+        let size = &mut self.held_size;
+        self.held.retain(|held| {
+            if held.is_message {
+                size.messages -= held.size.messages;
+                size.bytes -= held.size.bytes;
+            }
+            !held.is_message
+        });
+    }
+
     pub fn take_vote(&mut self) -> Option<HeldVote> {
         self.votes.pop_front()
     }
@@ -99,9 +138,8 @@ impl EffectQueue {
     /// Sends the held messages that a sync has opened.
     pub fn release_durable(&mut self, replica: &Replica) {
         let wal = replica.safety().wal();
-        while let Some((pending, size)) = self
-            .held
-            .pop_front_if(|(pending, _)| wal.is_durable(pending))
+        while let Some(Held { pending, size, .. }) =
+            self.held.pop_front_if(|held| wal.is_durable(&held.pending))
         {
             self.held_size.messages -= size.messages;
             self.held_size.bytes -= size.bytes;

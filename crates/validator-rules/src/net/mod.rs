@@ -5,7 +5,6 @@
 //! message is a [`RelayedMessage`]. Relayed messages are signed in both directions, so a relay can drop or repeat them, and nothing else.
 
 mod effects;
-mod held_vote;
 mod long_answers;
 mod relays;
 mod unanswered;
@@ -13,14 +12,13 @@ mod unanswered;
 use super::{
     caller::{Return, Source},
     event::Event,
+    held_vote::{HeldVote, LateVote, vote_reply},
     interface::{Audience, Effect},
     jobs::Job,
     replica::Replica,
     tuning::{SYNC_INTERVAL, anchor::TOUCH_INTERVAL, net::SILENCE},
 };
 use effects::{EffectQueue, Outgoing, Size};
-pub use held_vote::HeldVote;
-use held_vote::vote_reply;
 use lantern_core::{LONGEST_WAIT, SILENT_AFTER};
 use lantern_protocol::{
     Signed, ValidatorId, decode,
@@ -29,7 +27,7 @@ use lantern_protocol::{
         VoteRefusal,
     },
 };
-use lantern_safety::{Consent, Duration, Instant, Pending};
+use lantern_safety::{Consent, Duration, Instant, Now, Pending};
 pub(crate) use long_answers::LongAnswers;
 use relays::Relays;
 use std::{cell::LazyCell, collections::BTreeSet};
@@ -47,6 +45,7 @@ pub(super) enum Relayed {
 #[derive(Debug)]
 pub(super) struct Net {
     queue: EffectQueue,
+    pauses: u64,
     synced_at: Instant,
     touched_at: Instant,
     /// When we first touched the anchor since it last confirmed a round.
@@ -68,6 +67,7 @@ impl Net {
     pub fn new(replica: &Replica, first_id: u64) -> Self {
         Self {
             queue: EffectQueue::new(replica.safety().wal().synced()),
+            pauses: 0,
             synced_at: Instant::ZERO,
             touched_at: replica.now().steady,
             unconfirmed_since: None,
@@ -242,12 +242,30 @@ impl Net {
             id: to.id,
             consent,
             refusals,
+            made_at: Now {
+                wall: replica.own_clock(),
+                ..replica.now()
+            },
+            pauses: self.pauses,
         };
         (self.queue).hold_vote(replica, vote, Size { messages: 1, bytes });
     }
 
     pub fn take_vote(&mut self) -> Option<HeldVote> {
         self.queue.take_vote()
+    }
+
+    pub fn on_late_vote(&mut self, replica: &Replica, late: LateVote) {
+        if late.vote.pauses == self.pauses {
+            let (connection, answer) = late.vote.sign(late.synced);
+            self.queue.push(replica, Effect::Reply(connection, answer));
+        }
+    }
+
+    /// No message that is held may ever leave, nor any vote that the driver has taken.
+    pub fn on_pause(&mut self) {
+        self.pauses += 1;
+        self.queue.drop_messages();
     }
 
     /// Replies with something that is drawn only from what is already durable.
@@ -473,8 +491,7 @@ impl Net {
 
     fn hold_effect(&mut self, replica: &Replica, effect: Pending<Effect>, bytes: usize) {
         let size = Size { messages: 1, bytes };
-        self.queue
-            .send_when_durable(replica, effect.map(Outgoing::Other), size);
+        self.queue.hold_effect(replica, effect, size);
     }
 }
 

@@ -77,6 +77,10 @@ impl Direct {
         }
     }
 
+    pub fn forget_outgoing(&mut self) {
+        self.outgoing.clear();
+    }
+
     pub fn forget_incoming(&mut self) {
         self.incoming.clear();
         self.latest.clear();

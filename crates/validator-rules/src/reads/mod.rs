@@ -140,6 +140,10 @@ impl Reads {
         self.direct.forget_incoming();
     }
 
+    pub fn forget_held_barriers(&mut self) {
+        self.direct.forget_outgoing();
+    }
+
     /// Whether the read with this `id` is under way for that caller.
     pub fn has(&self, to: Return, id: Digest) -> bool {
         (self.readings.iter()).any(|reading| reading.to == to && reading.id == id)
