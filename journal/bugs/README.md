@@ -1064,11 +1064,13 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [KN4](KN4-a-payout-is-paid-again-after-founding.md) | 1 | After founding again, a repeated payout pays every row again | Fixed for a folder that is kept |
 | [Z6006](Z6006-deposits-after-founding-again.md) | 1 | After founding again, new deposits are dropped, and held ones are freed | Fixed, but for a shop's holds |
 | [Z7121](Z7121-what-a-new-founding-still-forgets.md) | 1 | After founding again, a shop forgets its keys and holds, and so does a new folder | Partly fixed |
-| [Z7000](Z7000-two-snapshots-clear-each-other.md) | 1 | Two resumed snapshots clear each other | Fixed |
+| [Z7000](Z7000-two-snapshots-clear-each-other.md) | 1 | Two resumed snapshots clear each other | Partly fixed |
 | [Z7090](Z7090-an-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot whose anchor is silent clears one that has none | Fixed |
 | [Z7091](Z7091-two-pauses-beside-f-dark.md) | 2 | With no anchors, two pauses beside `f` dark validators stop payments | Partly fixed |
 | [Z7400](Z7400-own-work-counts-as-a-pause.md) | 2 | A validator's own slow work counts as a pause | Fixed |
 | [Z7445](Z7445-a-short-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot that has seen no pause clears one that has no anchor | Fixed |
+| [Z7480](Z7480-a-snapshot-sends-a-held-vote.md) | 1 | A resumed snapshot sends a vote that it held, after its seat has voted for a rival | Fixed |
+| [Z7482](Z7482-our-own-pause-counts-as-a-peers-silence.md) | 3 | A validator's own pause counts as a peer's silence | Fixed |
 | [Z7001](Z7001-a-crash-loop-uses-up-a-keys-lives.md) | 3 | After about 2,900 kills in one recovery, a key has no lives left, and nothing says so | Open |
 | [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Open |
 | [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Fixed for restored files |

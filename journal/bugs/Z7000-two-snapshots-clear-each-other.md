@@ -1,6 +1,6 @@
 # Z7000: Two resumed snapshots clear each other
 
-> 2027-01-10, `6b8a55a2`. Rank 1. **Fixed.**
+> 2027-01-10, `6b8a55a2`. Rank 1. **Partly fixed.**
 
 **Found by** a model, as a reviewer, by reading (Z6005). Another, as a tester, showed it on real processes.
 
@@ -25,8 +25,12 @@ Validators with no anchors that are paused for 8 s together, or whose clocks jum
 
 ## What is left
 
-[V1a](V1a-a-witness-vouches-for-an-old-disk.md): liars can clear a snapshot, and so can peers that all missed the payment, or each other if the witnesses were [silent before as well](Z7091-two-pauses-beside-f-dark.md#what-it-gives-up). A snapshot that is killed before it has logged its pause is an exact image. Peers on 0.3.0 still answer as voters.
+**`3086098d` reopened a part, to end [Z7091](Z7091-two-pauses-beside-f-dark.md)'s halt. It takes no liar.** C has been down for 10 s when A and B are snapshotted. C returns, and A, B and C pay while D is cut off. C is cut off, and A and B go back. They were not in touch with C, so they do not wait for it, and the slot is spent again.
+To those in reach, that looks like two plain pauses beside a dark validator, after which payments must go on. Anchors avoid it.
+
+[V1a](V1a-a-witness-vouches-for-an-old-disk.md): liars can clear a snapshot, and so can peers that all missed the payment. A snapshot that is killed before it has logged its pause is an exact image. Peers on 0.3.0 still answer as voters.
 
 ## Tests
 
 `two_snapshots_do_not_clear_each_other`, in [`traps/pauses.rs`](../../crates/sim/tests/traps/pauses.rs), with the planted bugs `a-snapshot-answers-as-a-voter` and `a-restart-clears-a-snapshot`. [A model](../../crates/model/src/snapshots.rs) checks the count among four to seven.
+`nor_do_two_that_were_out_of_touch_with_the_witness` shows the part that is open, and is expected to fail.

@@ -13,10 +13,10 @@ The rules still decide the vote, lock and log. What they hand over is a `Pending
 
 - **Nothing that is signed can change meanwhile.** A vote signs the network's id, the genesis's epoch, the header and the shortfalls.
 - **It opens on the same condition:** every record before the vote is durable. `Pending::release_at` takes the very number that `Input::Synced` carries. With an anchor it never opens, and the rules keep such votes.
-- **The rules never looked at a held vote again.** `Synced` released it whatever had happened since. Only a reload dropped it.
+- **In 0.3.0 the rules never looked at a held vote again.** `Synced` released it whatever had happened since. Only a reload dropped it.
 - **A reload still drops it,** but for a vote whose sync ends first. That vote was decided while the validator could vote, and its locks are durable. A quicker disk and a slower link would have had the same effect before.
-- **A resumed snapshot may send the votes that it held,** before its rules notice the pause. That was a race in 0.3.0, and the vote now mostly wins it. It was decided before the snapshot, in the life that both copies had.
-  **We argued that this is harmless, and were wrong.** We took it that the other copy has the lock, or else a new life. A second model showed that a process which is killed before the write keeps its life, and may vote for a rival. That is Z7480, which 0.3.0 has too.
+- **A pause drops it.** We first let a resumed snapshot send the votes that it held, and wrote that the other copy has those locks too, unless it has booted since. That was false: a copy that is killed before the sync restarts in the same life without them.
+  That is [Z7480](../bugs/Z7480-a-snapshot-sends-a-held-vote.md), which 0.3.0 has too. A vote that has waited long enough for a pause now goes back to the rules.
 
 The model needs no change: its vote is locked, synced and spoken in one step, and its flaw `VoteBeforeSync` covers the gate. The simulator's driver takes votes as the real one does.
 The planted bugs are `the-logs-thread-sends-a-vote-one-record-early` and `the-logs-thread-needs-no-anchor`.
