@@ -2275,9 +2275,24 @@ The fake gateways of both SDKs answer quiet reads, and the Rust one counts one t
 ## Founding again, shared rows and closed committees
 
 In "Refuse old ids after founding again, and doubt a shared row", two tests that were expected to fail now pass. `nor_are_the_rows_of_two_lists_…` keeps its case, and has three more. `a_shop_pays_no_old_key_again` took any refusal, and now demands `may_be_paid`, with the old books and without.
-In "Set aside a closed committee's receipt for any customer", `a_shop_counts_a_closed_committees_receipt_…` shares its body with a new test, and reads its invoices from the list. It demands the same, and the sum too. Nobody else has judged these.
+In "Set aside a closed committee's receipt for any customer", `a_shop_counts_a_closed_committees_receipt_…` shares its body with a new test, and reads its invoices from the list. It demands the same, and the sum too.
 
 ## No copy in an outage
 
 "Put off a copy while every gateway ails" changed the last line of `neither_a_backlog_nor_an_outage_nor_its_end_brings_an_early_copy`. It demanded a copy after 5 s while all gateways ail, which is [the rule that changed](decisions/dips.md#copies).
 It now demands that copy at the same time, beside gateways that are only busy. A new test demands it after 20 s while all ail, and none before.
+
+## Verdicts on those, up to `be6311f2`
+
+A model that made none of the changes read their diffs. It ran no test.
+
+| Change | Verdict | Why |
+|---|---|---|
+| An order's read: `alone.test.ts`, `prepared.test.ts` | **As strict** | Both lists are still exact, with a quorum's proof before the transfer and no glance. New tests refuse an old or spoilt proof, and demand a whole read for an uncovered order |
+| The fakes' quiet reads | **As strict,** but for one guard | The Rust fake applies the same `pass_read` and signers, and new tests count quiet reads apart. In `hostile.test.ts`, "does not spin" cuts off only `/v1/reads/lane` after 50, so a spin on quiet reads is now bounded only by the timeout. It should count both |
+| `nor_are_the_rows_of_two_lists_…` | **Stricter** | Its case and its checker stay, three cases are added, and it must now pass |
+| `a_shop_pays_no_old_key_again` | **Stricter** | It demands the code, with the old books and without, that a new key is paid, and the exact balance. Its set-up moves the `-wal`, which steps round Z7515 |
+| `a_shop_counts_a_closed_committees_receipt_…` | **As strict** | Both `catching_up`, `paid` and the forged one's `0` stay, and the sum is added. A missing record fails. It no longer asks `GET invoices/ID` |
+| `neither_a_backlog_nor_an_outage_…` | **As strict** on early copies, and **weaker on liveness,** as the rule is | No copy before 5 s stays for all three cases. While all ail, a copy is now demanded at 20 s and not at 5 s. Both ends are pinned, and that is within B7's 30 s |
+
+That guard in `hostile.test.ts` now counts both kinds of read.

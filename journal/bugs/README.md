@@ -1142,6 +1142,13 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7087](Z7087-ignoring-one-column-ignores-others.md) | 1 | `--ignore-column '#'` also ignores unnamed checkboxes | Fixed |
 | [Z7442](Z7442-an-id-is-paid-again-with-new-terms.md) | 1 | A restored keyring pays an id again if its reference has changed | Fixed |
 | [Z7447](Z7447-far-plain-payments-starve-a-marker.md) | 2 | Plain payments still starve a marker when the gateway is far | Fixed |
+| [Z7510](Z7510-a-stuck-marker-stops-its-folder.md) | 2 | A marker that cannot get through stops every other process of its folder | Open |
+| [Z7511](Z7511-history-calls-a-shared-row-confirmed.md) | 1 | `lantern history` calls a shared row confirmed | Fixed |
+| [Z7512](Z7512-an-offline-order-is-paid-again.md) | 1 | After founding again, `lantern sign` pays an old order again | Fixed |
+| [Z7513](Z7513-a-second-founding-ends-a-doubt.md) | 1 | A second founding turns a doubt into the owner's word | Fixed |
+| [Z7514](Z7514-a-wallet-speaks-for-a-keyring.md) | 1 | A wallet's whole outbox speaks for the keyring in its folder | Fixed |
+| [Z7517](Z7517-marked-payments-queue-too-long.md) | 3 | Payments with an id and a reference queue for the turn, and the later ones fail | Open |
+| [Z7518](Z7518-a-prune-ends-a-doubt.md) | 1 | After `lantern prune`, a shared row is called paid | Fixed |
 | [Z7088](Z7088-own-lookalikes-hide-a-paid-id.md) | 1 | An account's own look-alikes hide an id that another account paid | Fixed |
 | [Z7085](Z7085-plain-payments-starve-a-marker.md) | 2 | Another process's plain payments starve a payment with a marker | Fixed |
 | [Z7089](Z7089-a-store-put-back-in-place-keeps-an-approval.md) | 3 | A store that is copied back over itself, on a quiet network, brings back a revoked approval | Open |

@@ -6,7 +6,7 @@ use crate::{
     prose,
 };
 use anyhow::{Context as _, Result, bail};
-use lantern_client::{Cancellation, Wallet, is_marker};
+use lantern_client::{Cancellation, Error, Wallet, is_marker};
 use lantern_protocol::MAX_RUN;
 use serde_json::json;
 
@@ -41,6 +41,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         None => wallet.cancel_named(&args.id.unwrap_or_default()).await,
     };
     let outcome = match outcome {
+        Err(shared @ Error::MayBeShared(_)) => return Err(shared.into()),
         Err(error) if error.code() == "unsure" => return Err(error).context(UNSURE),
         outcome => outcome?,
     };

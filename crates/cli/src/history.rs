@@ -298,7 +298,9 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
         let note = match fate {
             Fate::Confirmed => "",
             Fate::Pending => ", PENDING: run `lantern finish`",
-            Fate::Settled => ", UNPROVED: its slot is settled, and nobody has shown the receipt",
+            Fate::Settled => {
+                ", UNPROVED: its slot is settled, and nobody has shown the receipt, or another copy's payment may have it"
+            }
             Fate::Held => ", PENDING in a closed lane: see `lantern balance`",
             Fate::Void => ", NOT PAID: its lane was closed",
             Fate::Beaten => ", NOT PAID: another transfer took its slot",

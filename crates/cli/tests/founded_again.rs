@@ -305,6 +305,82 @@ fn a_folder_that_may_not_know_every_old_id_needs_its_owners_word() {
     assert_eq!(net.balance(alice), before + 7);
 }
 
+/// Gives the new `folder` Alice's key.
+fn restore_alice(net: &Net, folder: &str) {
+    fs::create_dir(net.path(folder)).unwrap();
+    let key = net.path("localnet/wallets/alice/key.json");
+    fs::copy(key, net.path(folder).join("key.json")).unwrap();
+}
+
+/// Z7512.
+#[test]
+fn no_old_order_is_signed_offline_without_its_payers_word() {
+    let net = Net::start("");
+    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    let order = format!("{bob} 50 --reference {}", "ab".repeat(16));
+    net.run(&format!("pay {order}")).ok();
+
+    let net = net.founded_again();
+    let sign = |folder: &str, terms: &str, word: &str| {
+        restore_alice(&net, folder);
+        net.run(&format!(
+            "draft {terms} --from {alice} --out {folder}/draft"
+        ))
+        .ok();
+        let sign = format!("sign {folder}/draft --wallet {folder} --out {folder}/signed --yes");
+        net.run(&format!("{sign}{word}"))
+    };
+    let refusal = sign("cold", &order, "").fails("founded again");
+    assert_eq!(refusal["code"], "unsure");
+    sign("checked", &order, " --not-paid-before").ok();
+    sign("plain", &format!("{bob} 50"), "").ok();
+}
+
+/// Z7513. Bob's folder has known its past all along.
+#[test]
+fn a_doubt_outlasts_a_second_founding() {
+    let net = Net::start("");
+    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    let bobs = |id| format!("pay {alice} 1 --id {id} --wallet localnet/wallets/bob");
+    net.run(&format!("pay {bob} 5 --id rent")).ok();
+    net.run(&bobs("first")).ok();
+
+    let net = net.founded_again();
+    restore_alice(&net, "restored");
+    net.run(&format!("pay {bob} 0.01 --wallet restored")).ok();
+    net.run(&bobs("second")).ok();
+
+    let net = net.founded_again();
+    net.run(&format!("pay {bob} 5 --id rent --wallet restored"))
+        .fails("founded again");
+    net.run(&bobs("third")).ok();
+}
+
+/// Z7514.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallets_outbox_does_not_speak_for_the_keyring_in_its_folder() {
+    let (net, phrase) = (Net::start("--indexer"), Phrase::generate());
+    let (account, recipient) = (phrase.key(0).unwrap().address(), net.address("alice"));
+    KeyFile::create(&net.path("keyring"), &phrase, 0, None).unwrap();
+    let pay_as_wallet = |net: &Net, id: &str| {
+        net.run(&format!("pay {account} 9")).ok();
+        net.run(&format!("pay {recipient} 1 --id {id} --wallet keyring"))
+            .ok();
+    };
+    pay_as_wallet(&net, "first");
+
+    let net = net.founded_again();
+    pay_as_wallet(&net, "second");
+    let rent = Payment {
+        recipient,
+        amount: 5,
+        key: Some("rent".into()),
+        ..Payment::default()
+    };
+    let refusal = keyring(&net, &phrase).await.pay(0, rent).await.unwrap_err();
+    assert!(matches!(refusal, Error::PastUnknown(_)), "{refusal}");
+}
+
 /// What is left of Z7121.
 #[test]
 #[should_panic(expected = "a stale folder looks whole")]

@@ -2,7 +2,7 @@
 //!
 //! The new opening balances have the old payments in them, but the new ledger has no trace of those. So only the old outbox
 //! knows their ids. It cannot know which payments the founding undid, so the answer is "unsure", and never "paid".
-//! A folder that has no old outbox, or one that shows another copy of the key, is unsure of every id until its owner gives their word.
+//! A signer that has no old outbox, or whose folder shows another copy of the key, is unsure of every id until its owner gives their word.
 
 use crate::{
     Error,
@@ -100,39 +100,104 @@ pub async fn check_unpaid<'a>(
     (tokio::task::spawn_blocking(check).await).expect("a query does not panic")
 }
 
-/// Fails if `network` was founded again, and another folder may have paid an id before that which `folder` does not know.
-pub async fn check_knows_past(folder: &Path, network: &Network) -> Result<(), Error> {
-    // It says that an id which no old outbox here has is new.
-    let word = || folder.join(format!("only-new-ids-{}", network.id()));
-    if !network.genesis().is_founded_again() || word().exists() {
+/// What signs in a folder.
+#[derive(Clone, Copy)]
+pub enum Signer {
+    Wallet,
+    Keyring,
+    /// It never learns what took its slots, so no outbox speaks for it.
+    Offline,
+}
+
+impl Signer {
+    /// The name of the outbox that may know its past.
+    fn outbox(self) -> Option<[&'static str; 2]> {
+        match self {
+            Self::Wallet => Some(OUTBOXES[0].0),
+            Self::Keyring => Some(OUTBOXES[1].0),
+            Self::Offline => None,
+        }
+    }
+}
+
+/// Notes that `network` was founded again, if it was, since its successor's genesis will not say. This comes before an outbox is made.
+pub fn note_founding(folder: &Path, network: &Network) -> Result<(), Error> {
+    let note = founding_note(folder, &network.id());
+    match network.genesis().is_founded_again() && !note.exists() {
+        true => create(note),
+        false => Ok(()),
+    }
+}
+
+fn founding_note(folder: &Path, network: &Digest) -> PathBuf {
+    folder.join(format!("founded-again-{network}"))
+}
+
+/// The owner's word that an id which no old outbox here has is new.
+fn word(folder: &Path, network: &Digest) -> PathBuf {
+    folder.join(format!("only-new-ids-{network}"))
+}
+
+fn create(path: PathBuf) -> Result<(), Error> {
+    fs::write(&path, "").map_err(|error| Error::File(path, error))
+}
+
+/// Fails if `network` was founded again, and another folder may have paid an id before that which `signer` does not know.
+/// Every signer asks this before it signs an id or an order. It may read whole outboxes.
+pub fn check_knows_past(folder: &Path, network: &Network, signer: Signer) -> Result<(), Error> {
+    if !network.genesis().is_founded_again() {
         return Ok(());
     }
-    let (word, folder, network) = (word(), folder.to_owned(), network.clone());
-    let check = move || {
-        for (name, select) in OUTBOXES {
-            for (id, path) in files(&folder, &network, name)? {
-                if network.genesis().follows(&id) && is_whole(&open(&path)?, select)? {
-                    return fs::write(&word, "").map_err(|error| Error::File(word, error));
-                }
-            }
+    let own = signer.outbox();
+    let finding =
+        |id: &Digest| own.map(|[start, _]| folder.join(format!("{start}{id}.knows-past")));
+    let knows =
+        |id: &Digest| word(folder, id).exists() || finding(id).is_some_and(|it| it.exists());
+    if knows(&network.id()) {
+        return Ok(());
+    }
+
+    let unknown = || Error::PastUnknown(word(folder, &network.id()));
+    let mut is_known = false;
+    for (name, select) in OUTBOXES {
+        let mut outboxes = files(folder, network, name)?;
+        outboxes.retain(|(id, _)| network.genesis().follows(id));
+        for (id, path) in outboxes {
+            let rows = own_rows(&open(&path)?, select)?.ok_or_else(unknown)?;
+            let knew = !founding_note(folder, &id).exists() || knows(&id);
+            is_known |= own == Some(name) && rows > 0 && knew;
         }
-        Err(Error::PastUnknown(word))
-    };
+    }
+    let found = finding(&network.id()).filter(|_| is_known);
+    create(found.ok_or_else(unknown)?)
+}
+
+/// As [`check_knows_past`], where it holds up no other task.
+pub async fn check_knows_past_apart(
+    folder: &Path,
+    network: &Network,
+    signer: Signer,
+) -> Result<(), Error> {
+    if !network.genesis().is_founded_again() {
+        return Ok(());
+    }
+    let (folder, network) = (folder.to_owned(), network.clone());
+    let check = move || check_knows_past(&folder, &network, signer);
     (tokio::task::spawn_blocking(check).await).expect("a query does not panic")
 }
 
-/// Whether an outbox has signed anything, and every transfer up to its last, in one lane. `select` is from [`OUTBOXES`].
-fn is_whole(db: &Connection, select: &str) -> rusqlite::Result<bool> {
+/// How many rows an outbox has, if it has signed every transfer up to its last, in one lane. `select` is from [`OUTBOXES`].
+fn own_rows(db: &Connection, select: &str) -> rusqlite::Result<Option<usize>> {
     let mut select = db.prepare(select)?;
-    let (mut rows, mut last) = (select.query([])?, None);
+    let (mut rows, mut last, mut count) = (select.query([])?, None, 0);
     while let Some(row) = rows.next()? {
         let (account, sequence, is_own): (u32, u64, bool) = row.try_into()?;
         if !is_own || !(sequence == 0 || last == Some((account, sequence - 1))) {
-            return Ok(false);
+            return Ok(None);
         }
-        last = Some((account, sequence));
+        (last, count) = (Some((account, sequence)), count + 1);
     }
-    Ok(last.is_some())
+    Ok(Some(count))
 }
 
 fn mark_signed(

@@ -109,6 +109,7 @@ impl Keyring {
         if has_pending(&folder, network)? {
             return Err(Error::WalletsFolder(folder));
         }
+        crate::former::note_founding(&folder, network)?;
         let (path, owner) = (|name| path(&folder, network, name), branch.key(0).address());
         let (outbox, level_at) =
             Store::open(&path(OUTBOX), owner, outbox::SCHEMA, outbox::upgrade)?;

@@ -12,7 +12,7 @@ use super::{
 use crate::Error;
 use lantern_protocol::{MAX_RUN, SignedTransfer, Transfer, entropy};
 use lantern_wallet_rules::{Asked, has_nonce, is_marker, marker, marker_of_run, order_of, reach};
-use std::slice;
+use std::{collections::BTreeSet, slice};
 
 impl Wallet {
     /// As [`Self::vet_and_sign`], and first pays a marker if `payments` need one.
@@ -171,6 +171,19 @@ fn last_slot(
     } else {
         Last::Other
     })
+}
+
+/// The rows that are settled, among those which another copy's markers reach. So it has all that [`doubt_the_shared`] doubts.
+pub(super) fn shared(books: &Transaction<'_>) -> Result<Vec<Sent>, Error> {
+    let winners = books.winners(0..i64::MAX as u64)?;
+    let slots = BTreeSet::from_iter(winners.iter().filter(|it| is_marker(it)).flat_map(reach));
+    let mut rows = Vec::new();
+    for slot in slots {
+        rows.extend(books.by_sequence(slot)?);
+    }
+    doubt_the_shared(books, &mut rows)?;
+    rows.retain(|it| it.fate == Fate::Settled);
+    Ok(rows)
 }
 
 /// Calls those of `rows` only [settled](Fate::Settled) whose transfers another copy may have signed too, for other payments.

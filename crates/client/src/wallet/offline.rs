@@ -14,14 +14,23 @@ use super::{
     paid::paid_as_link,
     sign::afford,
 };
-use crate::{Client, Error, Payment, client::new_query, keyring};
+use crate::{
+    Client, Error, Payment,
+    client::new_query,
+    former::{self, Signer},
+    keyring,
+};
 use lantern_protocol::{
     Address, Counters, Lane, LaneProof, LaneQuery, Network, Nonce, ProvedRoster, Reference,
     SignedTransfer, Transfer, entropy,
 };
 use lantern_wallet_rules::{Asked, Row, Till, names_nothing};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, ops::Range, path::Path};
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    path::{Path, PathBuf},
+};
 use witness::Witness;
 pub(super) use witness::name_folder;
 
@@ -202,6 +211,7 @@ impl Draft {
 
 /// A wallet that only signs.
 pub struct OfflineWallet {
+    folder: PathBuf,
     network: Network,
     file: KeyFile,
     outbox: Outbox,
@@ -216,6 +226,7 @@ impl OfflineWallet {
         let (file, outbox) = super::open_folder(folder, &network)?;
         Ok(Self {
             witness: Witness::of(folder, &network).map_err(|it| Error::File(folder.into(), it))?,
+            folder: folder.into(),
             network,
             file,
             outbox,
@@ -296,6 +307,7 @@ impl OfflineWallet {
             }
             let may_be_order = draft.thaw.is_none() && !names_nothing(transfer.reference);
             if may_be_order && !self.not_paid_before {
+                former::check_knows_past(&self.folder, &self.network, Signer::Offline)?;
                 history::check(&books, draft, draft.debited(&self.network, &counters))?;
             }
             let mut ours = books.tally()?.unwrap_or_default();

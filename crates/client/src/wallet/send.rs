@@ -67,20 +67,29 @@ impl Wallet {
             self.clear_way(Wish::default()).await.map_err(unfinished)?;
         }
         self.send_through(transfer.sequence).await?;
-        let found = self.transact(move |books| {
-            let mut row = books.by_sequence(transfer.sequence)?;
-            doubt_the_shared(&books, row.as_mut_slice())?;
-            Ok((row.map(|it| it.fate), books.receipt(transfer.sequence)?))
-        });
-        let (fate, receipt) = found.await?;
+        let look = || {
+            self.transact(move |books| {
+                let mut row = books.by_sequence(transfer.sequence)?;
+                let fate = row.as_ref().map(|it| it.fate);
+                doubt_the_shared(&books, row.as_mut_slice())?;
+                if row.map(|it| it.fate) != fate {
+                    return Err(Error::MayBeShared(transfer.sequence));
+                }
+                Ok((fate, books.receipt(transfer.sequence)?))
+            })
+        };
+        let (fate, receipt) = look().await?;
         self.check_fate(&transfer, fate)?;
         match receipt {
-            Some(_) if fate == Some(Fate::Settled) => Err(Error::MayBeShared(transfer.sequence)),
             Some(receipt) if *receipt.transfer() == transfer => {
                 Ok(self.client.verify(receipt).await?)
             }
             Some(receipt) => Err(Error::Beaten(Box::new(receipt))),
-            None => self.pruned_receipt(&transfer).await,
+            None => {
+                // A row that had no receipt is confirmed only by this, and may then be shared.
+                let fetched = self.pruned_receipt(&transfer).await;
+                look().await.and(fetched)
+            }
         }
     }
 

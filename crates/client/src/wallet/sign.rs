@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Error, Hint, format_money,
-    former::{self, Chooser},
+    former::{self, Chooser, Signer},
     keyring,
 };
 use lantern_protocol::{Address, MAX_RUN, Network, SignedTransfer, Transfer};
@@ -119,7 +119,7 @@ impl Wallet {
             // A shop that has signed a link for this network says itself whether that is still due.
             let link = self.till.as_ref().and_then(AtTill::shops_order_key);
             if keys.clone().any(|key| Some(key) != link.as_ref()) {
-                former::check_knows_past(&self.folder, network).await?;
+                former::check_knows_past_apart(&self.folder, network, Signer::Wallet).await?;
             }
         }
 

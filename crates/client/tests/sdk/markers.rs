@@ -7,7 +7,7 @@ use crate::{
     once::bill,
     wallet::{Scene, payment},
 };
-use lantern_client::{Fate, Payment, Wallet};
+use lantern_client::{Error, Fate, Payment, Wallet};
 use lantern_protocol::Transfer;
 
 type Row = fn(u64, &str) -> Payment;
@@ -114,6 +114,46 @@ async fn only_the_rows_that_another_marker_reaches_are_in_doubt() {
     // A list that has grown goes beyond its marker's reach, and so pays another.
     let grown = fates_beside(&[&[7, 8], &[7, 8, 105]]).await;
     assert_eq!(grown, [C, B, B, B, B, S, C]);
+}
+
+/// A folder whose row `january/2`, in slot 3, is also another copy's payment.
+async fn with_a_shared_row(scene: &Scene) -> (Wallet, Payment) {
+    let (laptop, (phone, _folder)) = (scene.open(&[Honest]).await, scene.restore().await);
+    let january = rows("january", &[100, 101, 102, 103], billed);
+    interrupt(scene, 2, pay(&laptop, &january)).await;
+    end_outage(scene);
+    let february = billed(102, "february");
+    phone.not_paid_before().pay(february).await.unwrap();
+    let laptop = scene.open(&[Honest]).await;
+    laptop.in_order().pay_all(&january, drop).await.unwrap();
+    (laptop, january[2].clone())
+}
+
+/// Bug Z7511.
+#[tokio::test]
+async fn no_listing_calls_a_shared_row_confirmed() {
+    use Fate::{Beaten as B, Confirmed as C, Settled as S};
+    let scene = Scene::new();
+    let (laptop, _) = with_a_shared_row(&scene).await;
+    let newest = laptop.sent(3).await.unwrap();
+    assert_eq!(Vec::from_iter(newest.iter().map(|it| it.fate)), [C, S, B]);
+    assert_eq!(laptop.unconfirmed().await.unwrap(), [(2, B), (3, S)].into());
+}
+
+/// Bug Z7518.
+#[tokio::test]
+async fn a_shared_row_stays_in_doubt_without_its_receipt() {
+    let scene = Scene::new();
+    let (laptop, row) = with_a_shared_row(&scene).await;
+    let name = format!("outbox-{}.sqlite", scene.fake.network.id());
+    let outbox = rusqlite::Connection::open(scene.folder.path().join(name)).unwrap();
+    // As a prune leaves it, and as it is if nobody had shown the receipt.
+    for fate in ["confirmed", "settled"] {
+        let forget = "UPDATE sent SET bundle = NULL, position = NULL, fate = ? WHERE sequence = 3";
+        outbox.execute(forget, [fate]).unwrap();
+        let refusal = laptop.pay(row.clone()).await.unwrap_err();
+        assert!(matches!(refusal, Error::MayBeShared(3)), "{refusal}");
+    }
 }
 
 #[tokio::test]
