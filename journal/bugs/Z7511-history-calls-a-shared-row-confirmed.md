@@ -8,7 +8,7 @@
 
 **The cause.** The doubt is worked out when it is asked for, and `Wallet::sent` and `Wallet::unconfirmed` did not ask. `cancel` put one sentence before every `unsure`.
 
-**The fix.** Both now ask, and `history` and `finish` name both reasons for which a row is only settled. `cancel` gives the doubt's own message. Sums still count the row, since its money moved once.
+**The fix.** Both now ask, and `history` and `finish` name both reasons for which a row is only settled. `cancel` gives the doubt's own message. Beside a beaten row, `finish` still reports only that, and sends the user to `history`. Sums still count the row, since its money moved once.
 
 **The cost** is a query of the index of beaten rows, which is mostly empty. It was not timed.
 
