@@ -1157,6 +1157,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7444](Z7444-a-restored-table-pays-twice.md) | 1 | With the log in a table, `merchant halt` and a resume open no lane, and a withdrawal is paid twice | Fixed |
 | [Z7443](Z7443-a-restored-table-changes-a-statement.md) | 1 | After a restore of the table and `merchant halt`, an ended statement changes, with status 200 | Fixed |
 | [Z7448](Z7448-a-slow-clock-empties-the-gap.md) | 1 | A slow clock at the start makes the gap of a loss too short, and an ended statement changes | Fixed |
+| [Z7515](Z7515-old-books-without-their-wal.md) | 1 | A shop's old books, moved without their `-wal`, let an old key be paid again | Partly fixed |
+| [Z7516](Z7516-a-halt-under-a-fast-clock.md) | 2 | `merchant halt` under a fast clock refuses statements for as long as the clock was wrong by | Fixed |
+| [Z7481](Z7481-a-quiet-read-waits-for-the-silent.md) | 3 | A quiet read waits for a silent validator, where a whole read is prompt | Open |
 | [Z7446](Z7446-a-fast-clock-stops-screened-deposits.md) | 2 | A fast clock stops screened deposits, after it is mended too | Fixed |
 | [Z7440](Z7440-an-unticked-status-is-paid.md) | 1 | A payout pays a row whose status is `[ ] Approved` or `Approved?` | Fixed |
 | [Z7441](Z7441-ignoring-a-number-ignores-a-checkbox.md) | 1 | `--ignore-column 'Paid #'` also ignores `Paid?` | Fixed |

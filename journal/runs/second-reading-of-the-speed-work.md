@@ -2,7 +2,7 @@
 
 > 2027-01-10, `2e467ad2`. **A record.**
 
-A model that wrote none of these changes read them, and tried them on real processes. It accepted each, and found three bugs: [Z7480](../bugs/Z7480-a-snapshot-sends-a-held-vote.md), Z7481 and [Z7482](../bugs/Z7482-our-own-pause-counts-as-a-peers-silence.md). It has not read their fixes.
+A model that wrote none of these changes read them, and tried them on real processes. It accepted each, and found three bugs: [Z7480](../bugs/Z7480-a-snapshot-sends-a-held-vote.md), [Z7481](../bugs/Z7481-a-quiet-read-waits-for-the-silent.md) and [Z7482](../bugs/Z7482-our-own-pause-counts-as-a-peers-silence.md). It has not read their fixes.
 
 ## Quiet reads (`353cb446`): accepted, with Z7481
 

@@ -11,7 +11,7 @@ use crate::{
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Client, KeyFile, Wallet};
 use lantern_merchant::{Amount, ApiKey, Config, Credited, Endpoint, Enrolment, Merchant, Scope};
-use lantern_net::{Hangups, NetworkFolder};
+use lantern_net::{Hangups, NetworkFolder, stop_signal};
 use lantern_protocol::{Address, Network};
 use past::may_have_paid_out;
 use rustix::process::geteuid;
@@ -25,7 +25,10 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::timeout};
+
+/// How long a stop waits for the books. SQLite itself waits 10 s for their readers.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(15);
 use toml_edit::DocumentMut;
 
 #[derive(clap::Args)]
@@ -162,6 +165,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         "{name} takes payments to {account}\nat {public_url}\nThe dashboard is at {public_url}/dashboard/\nThe books are in {books}"
     );
     let greeting = json!({ "account": account, "url": public_url, "database": books });
+    tokio::spawn(exit_at(stop_signal()?, merchant.clone()));
     out.greet(greeting, prose);
 
     let running = merchant.clone();
@@ -179,8 +183,18 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         let what = "API keys, the webhook, proxies, gateways, their tokens and indexers";
         tokio::spawn(hangups.reload(what, reload));
     }
-    // Any other signal may end it: a crash loses nothing, so there is no other way to stop.
     Ok(merchant.clone().serve(listener, merchant.router()).await?)
+}
+
+/// Closes the books at `signal`. A crash loses nothing, so no other work is waited for.
+async fn exit_at(signal: impl Future<Output = ()>, merchant: Arc<Merchant>) {
+    signal.await;
+    let close = async { anyhow::Ok(timeout(CLOSING_TIMEOUT, merchant.close()).await??) };
+    if let Err(error) = close.await {
+        tracing::error!("the books are not whole without their `-wal` file: {error}");
+        std::process::exit(1);
+    }
+    std::process::exit(0);
 }
 
 /// A client of the gateways in the network folder. Unless `config` names indexers, it is given that folder's.

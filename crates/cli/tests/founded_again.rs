@@ -2,8 +2,9 @@
 
 mod harness;
 
-use harness::{Net, PATIENCE, eventually, shop::Shop};
+use harness::{Net, PATIENCE, Process, eventually, shop::Shop};
 use lantern_client::{Deposit, Error, KeyFile, Keyring, Payment, Phrase, Screened};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
 use tokio::time::timeout;
@@ -237,6 +238,59 @@ fn a_shop_pays_no_old_key_again() {
         fs::write(net.path("merchant.toml"), settings.replace("old.db", wrong)).unwrap();
         net.run("merchant").fails(why);
     }
+}
+
+/// Pays a key, ends the shop with `signal`, renames only `merchant.db`, and founds the network again.
+fn founded_again_without_the_wal(signal: Signal) -> Net {
+    let net = Net::start("");
+    // So that the file is not empty.
+    shop(&net).stop(Signal::TERM);
+    let old = Shop::serve(&net);
+    assert_eq!(withdraw(&net, &old, "one", 5), "confirmed");
+    old.stop(signal);
+    fs::rename(net.path("merchant.db"), net.path("old.db")).unwrap();
+    net.founded_again()
+}
+
+fn assert_old_key_is_known(net: &Net) {
+    let new = restarted(net, shop(net), "[former]\nbooks = ['old.db']");
+    assert_eq!(withdraw(net, &new, "one", 5), "may_be_paid");
+    assert_eq!(withdraw(net, &new, "two", 7), "confirmed");
+}
+
+/// Z7515.
+#[test]
+fn a_shop_that_is_stopped_leaves_its_books_in_one_file() {
+    assert_old_key_is_known(&founded_again_without_the_wal(Signal::TERM));
+}
+
+/// This much of Z7515 is open. The new shop has a folder with no `-wal`.
+#[test]
+#[should_panic(expected = r#"left: "confirmed""#)]
+fn a_killed_shops_books_are_not_taken_without_their_wal() {
+    assert_old_key_is_known(&founded_again_without_the_wal(Signal::KILL));
+}
+
+/// Z7515.
+#[test]
+fn no_new_books_are_begun_over_the_wal_of_the_old() {
+    let net = founded_again_without_the_wal(Signal::KILL);
+    fs::rename(net.path("merchant.db-wal"), net.path("aside")).unwrap();
+    drop(shop(&net));
+    fs::remove_file(net.path("merchant.db")).unwrap();
+    fs::rename(net.path("aside"), net.path("merchant.db-wal")).unwrap();
+
+    let log = net.path("refusal.log");
+    let mut command = net.command("merchant");
+    let mut new = Process::spawn(command.stderr(fs::File::create(&log).unwrap()));
+    eventually("it has ended, or begun new books", || {
+        new.try_wait().unwrap().is_some() || net.path("merchant.db").exists()
+    });
+    assert!(!net.path("merchant.db").exists(), "it began new books");
+    assert!(fs::read_to_string(log).unwrap().contains("merchant.db-wal"));
+
+    fs::rename(net.path("merchant.db-wal"), net.path("old.db-wal")).unwrap();
+    assert_old_key_is_known(&net);
 }
 
 /// Z7121. The screen never answers.

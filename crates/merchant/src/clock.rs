@@ -19,7 +19,7 @@ use tokio::{
 };
 
 /// By how much the clocks may differ. It allows for the age of a reading, and is also how often one that agrees is renewed.
-const TOLERANCE: Duration = Duration::from_secs(10);
+pub const TOLERANCE: Duration = Duration::from_secs(10);
 
 /// The pause before gateways are asked again, unless they agreed.
 const RETRY: Duration = Duration::from_secs(1);

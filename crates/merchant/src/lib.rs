@@ -234,6 +234,11 @@ impl Merchant {
         Ok(())
     }
 
+    /// Leaves SQLite books whole in their one file, and writes no more to them. Call it just before the process ends.
+    pub async fn close(&self) -> Result<(), Error> {
+        self.books.end_writes().await
+    }
+
     /// Stops all signing, on every instance, until an operator resumes.
     pub async fn halt(&self, reason: &str) -> Result<(), Error> {
         self.books.halt(reason).await

@@ -2,6 +2,7 @@
 
 use super::{Net, PATIENCE, Process, eventually, reloading::hang_up, reserve_address};
 use lantern_merchant::Config;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::{
     fs::{self, File},
@@ -41,6 +42,14 @@ impl Shop {
         };
         eventually("it is ready", || shop.get("/ready").0 == 200);
         shop
+    }
+
+    /// Sends `signal`, and waits for its end.
+    pub fn stop(mut self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+        eventually("it has ended", || {
+            self.process.try_wait().unwrap().is_some()
+        });
     }
 
     /// Saves `config`, and has the service read it.

@@ -125,3 +125,19 @@ fn a_validator_with_an_older_wire_is_not_asked() {
     assert_eq!(answers(&world), [(0, false)]);
     assert_eq!(world.requests().filter(|it| is_quiet(it.1)).count(), 1);
 }
+
+/// Z7481 is open. A whole read would have been answered by these three.
+#[test]
+#[should_panic(expected = "it waited for the silent one")]
+fn one_silent_validator_does_not_hold_up_a_read_that_a_quorum_has_answered() {
+    let mut world = world();
+    ask(&mut world, 1);
+    for (from, agreed) in [(0, 1), (1, 1), (2, 0)] {
+        agree(&mut world, from, agreed, LineupId::ZERO);
+    }
+    world.run(1_000);
+    let early = answers(&world);
+    world.run(2_100);
+    assert_eq!(answers(&world), [(0, false)]);
+    assert_eq!(early, [(0, false)], "it waited for the silent one");
+}

@@ -1,7 +1,8 @@
 //! A loss can take lines of a period that a statement has given out, and they are then recorded again, later. So **no period is
 //! given that begins or ends in a *gap*:** between the last time that the books are known to have been whole, and the loss.
 //!
-//! The clock may have gone back with the books. So **a gap is *open* until the network has confirmed the time.**
+//! The clock may have gone back with the books, or be ahead. So **a gap is *open*, with no end, until the network has confirmed
+//! the time.**
 
 use super::{Books, Write, lane_notes::note, losses::Loss, sql};
 use crate::{Error, now, records::HistoryCursor};
@@ -23,9 +24,14 @@ fn mark(kind: &str, since: Millis) -> String {
 #[derive(Clone, Copy)]
 pub(super) struct Gap {
     pub since: Millis,
-    pub until: Millis,
-    /// Whether it may end later than that.
-    pub is_open: bool,
+    /// None while it is open.
+    pub until: Option<Millis>,
+}
+
+impl Gap {
+    fn is_open(&self) -> bool {
+        self.until.is_none()
+    }
 }
 
 /// Each mark of one `kind`, by when its gap began.
@@ -44,8 +50,7 @@ async fn kept(db: &mut AnyConnection) -> Result<Vec<Gap>, Error> {
     let (ends, open) = (marks(db, END).await?, marks(db, OPEN).await?);
     let gap = |(since, until)| Gap {
         since,
-        until,
-        is_open: open.get(&since) > Some(&until),
+        until: (open.get(&since) <= Some(&until)).then_some(until),
     };
     Ok(ends.into_iter().map(gap).collect())
 }
@@ -62,10 +67,10 @@ impl Books {
     pub async fn check_remembered(&self, ends: &[Millis]) -> Result<(), Error> {
         self.end_gaps().await?;
         for gap in self.gaps().await? {
-            match ends.iter().filter(|&&end| gap.since < end).min() {
-                Some(_) if gap.is_open => return Err(Error::CatchingUp),
-                Some(&end) if end <= gap.until => {
-                    return Err(Error::PeriodForgotten(gap.since, gap.until));
+            match (ends.iter().filter(|&&end| gap.since < end).min(), gap.until) {
+                (Some(_), None) => return Err(Error::CatchingUp),
+                (Some(&end), Some(until)) if end <= until => {
+                    return Err(Error::PeriodForgotten(gap.since, until));
                 }
                 _ => {}
             }
@@ -75,7 +80,7 @@ impl Books {
 
     /// Ends each open gap now, if the clocks agree.
     pub async fn end_gaps(&self) -> Result<(), Error> {
-        if self.clock.agreed(now()).is_none() || !self.gaps().await?.iter().any(|it| it.is_open) {
+        if self.clock.agreed(now()).is_none() || !self.gaps().await?.iter().any(Gap::is_open) {
             return Ok(());
         }
         let mut write = self.write().await?;
@@ -83,7 +88,7 @@ impl Books {
             return write.rollback().await;
         };
         for gap in kept(&mut write.db).await? {
-            if gap.is_open {
+            if gap.is_open() {
                 let open = note(&mut write.db, &mark(OPEN, gap.since)).await?;
                 write
                     .raise(&mark(END, gap.since), time.max(open).into())
@@ -99,8 +104,10 @@ impl Write<'_> {
     /// Keeps `gap` for good.
     pub(super) async fn note_gap(&mut self, gap: Gap) -> Result<(), Error> {
         let end = mark(END, gap.since);
-        self.raise(&end, gap.until.into()).await?;
-        if gap.is_open {
+        // A mark of zero is not kept.
+        let until = gap.until.unwrap_or(gap.since).max(1);
+        self.raise(&end, until.into()).await?;
+        if gap.is_open() {
             let until: u128 = note(&mut self.db, &end).await?;
             self.raise(&mark(OPEN, gap.since), until + 1).await?;
         }
@@ -109,11 +116,9 @@ impl Write<'_> {
 
     /// Notes that the books may lack whatever was recorded since they were last whole.
     pub(super) async fn note_gap_until_now(&mut self) -> Result<(), Error> {
-        let agreed = self.books.clock.agreed(self.now);
         let gap = Gap {
             since: self.whole_until().await?,
-            until: agreed.unwrap_or(self.now),
-            is_open: agreed.is_none(),
+            until: self.books.clock.agreed(self.now),
         };
         self.note_gap(gap).await
     }

@@ -7,6 +7,7 @@
 use super::{Books, Comparison, Write, doubts::MENDED, gaps::Gap, lane_notes::lane_of, sql};
 use crate::{
     Error, Invoice, Payout, Status,
+    clock::TOLERANCE,
     records::{HistoryCursor, Treasury},
 };
 use lantern_protocol::Millis;
@@ -64,10 +65,12 @@ impl Loss {
     }
 
     fn gap(&self) -> Gap {
+        // Nobody checked the clocks behind `noticed_at`, and one that is further ahead dates no line.
+        let slack = TOLERANCE.as_millis() as Millis;
+        let until = |dated: Millis| self.noticed_at.clamp(dated, dated.saturating_add(slack));
         Gap {
             since: self.whole_until,
-            until: self.noticed_at.max(self.dated_at.unwrap_or(0)),
-            is_open: self.dated_at.is_none(),
+            until: self.dated_at.map(until),
         }
     }
 

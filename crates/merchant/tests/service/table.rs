@@ -526,3 +526,31 @@ async fn a_restored_table_changes_no_period_that_has_ended() {
     assert_eq!(shop.default_statement_until(early).await, kept);
     shop.default_statement_until(now() + 1_000).await;
 }
+
+/// Z7516.
+#[tokio::test]
+async fn a_halt_under_a_fast_clock_spoils_no_later_period() {
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
+    shop.stop().await;
+    // So that only what the command reads from the clock is this late.
+    let halted_at = now() + 5;
+    eventually(async || (now() >= halted_at).then_some(())).await;
+    let network = shop.client.network();
+    Merchant::halt_books(&shop.config, network, Some(&shop.wallet), "Restored.")
+        .await
+        .unwrap();
+    // What it leaves, if that clock is centuries ahead.
+    shop.execute(&format!(
+        r#"UPDATE history_cursors SET cursor = '1' || cursor
+            WHERE CASE WHEN id LIKE '%gap since %' THEN CAST(cursor AS BIGINT) >= {halted_at} ELSE false END;
+        UPDATE history_cursors SET cursor = replace(cursor, '"noticed_at":', '"noticed_at":1') WHERE id = 'loss'"#
+    ))
+    .await;
+
+    shop.start().await;
+    shop.assert_is_forgotten(halted_at).await;
+    // Clocks that agree may differ by 10 s.
+    shop.default_statement_until(now() + 10_001).await;
+}
