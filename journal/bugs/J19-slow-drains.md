@@ -76,3 +76,5 @@ Since siblings [pass only copies](../decisions/overload.md#real-processes), one 
 A thawed validator now [asks its peers again sooner](../decisions/a-starved-gateway.md#drains). One run of `freeze` then drained at 81%, on shared cores.
 
 Wallets no longer copy an outage's backlog. [The first 0.7 s of `partition`'s drain](../decisions/dips.md#what-stands-in-the-way) go to a new link and one vote, so a drain of under 7 s cannot reach the limit.
+
+On an idle machine, [0.4.0](../runs/full-size-0.4.0.md#on-one-machine) passed `freeze` at 112%, and missed `partition` at 87%, in one run each.

@@ -929,7 +929,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4352](Z4352-a-liar-frames-an-honest-seat.md) | 2 | A liar can have an honest seat named as a withholder | Fixed |
 | [Z4353](Z4353-a-lowered-meter-starves-deliveries.md) | 3 | Once the meter is lowered, one client can starve others' deliveries | Open |
 | [Z4354](Z4354-forged-splices-hold-up-an-import.md) | 3 | A forged parcel's splices can hold up an import | Open |
-| [Z4400](Z4400-an-attack-fills-gateways.md) | 2 | At full size, an attack or one slow validator makes payments take many seconds | Open |
+| [Z4400](Z4400-an-attack-fills-gateways.md) | 2 | At full size, an attack or one slow validator makes payments take many seconds | Partly fixed |
 | [Z4620](Z4620-another-devices-receipt.md) | 2 | A wallet that spares its read takes another device's receipt for its own | Fixed |
 | [Z4621](Z4621-a-closed-lane-pays-an-id-again.md) | 2 | After a false glance, a closed lane pays an id again | Fixed |
 | [Z4622](Z4622-a-restart-forgets-a-pause.md) | 1 | A resumed snapshot forgets its pause at a restart | Fixed |
@@ -1038,7 +1038,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7040](Z7040-a-reload-ends-the-unit.md) | 2 | A reload just after a start ends the service for good | Fixed |
 | [Z7041](Z7041-an-absent-vault-keeps-the-unit-down.md) | 2 | A packaged validator stays down if it starts while its vault's volume is away | Fixed |
 | [Z5500](Z5500-a-dip-is-treated-as-an-overload.md) | 2 | A dip of a few seconds in one validator is treated as an overload, so payments wait twice as long, or more | Fixed |
-| [Z5704](Z5704-split-breaks-p5.md) | 2 | The scenario `split` breaks P5 | Open |
+| [Z5704](Z5704-split-breaks-p5.md) | 2 | The scenario `split` breaks P5 | Fixed |
 | [Z5501](Z5501-half-the-rules-thread-does-other-work.md) | 2 | Reads take a quarter of a slow validator's capacity | Partly fixed |
 | [Z5503](Z5503-finishing-has-no-share.md) | 2 | Under attack, finishing takes up to a third of a slow validator's capacity | Fixed |
 | [Z5502](Z5502-far-gateways-wait-longest.md) | 3 | After a dip, far gateways and busy senders wait longest | Partly fixed |
@@ -1054,7 +1054,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [KN7](KN7-a-reboot-and-a-lost-disk-among-four.md) | 2 | One reboot and one lost disk among four wait for an operator, though all answer | Open |
 | [KN8](KN8-a-damaged-record-is-listed-and-never-served.md) | 2 | A damaged record from before a private snapshot may be listed and never served | Open |
 | [KN9](KN9-starved-validators-never-recovered.md) | 2 | With a fourteenth of a core for each validator, a network never recovered | Open |
-| [KN10](KN10-new-keys-delay-payments.md) | 2 | While 33 keys changed at full size, p99 was 21 s | Partly fixed |
+| [KN10](KN10-new-keys-delay-payments.md) | 2 | While 33 keys changed at full size, p99 was 21 s | Fixed |
+| [Z7550](Z7550-syncs-stall-around-checkpoints.md) | 2 | At full size, syncs stall in runs with a checkpoint | Open |
 | [KN14](KN14-liars-shorten-a-rosters-turn.md) | 3 | Liars can shorten the turn in which a quorum must sign a roster to seconds | Open |
 | [KN18](KN18-what-a-change-of-keys-leaves-behind.md) | 3 | A folder with only the genesis reaches no validator once all keys have changed, and a newcomer inherits `shun` | Open |
 | [KN11](KN11-liars-feeds-stop-votes.md) | 2 | Liars' feeds can fill a log between two checkpoints, with no withholder | Open |
@@ -1130,7 +1131,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5914](Z5914-search-misses-what-users-paste.md) | 3 | The dashboard's search misses a payment's id, a shortened address and a pasted receipt | Open |
 | [Z5915](Z5915-small-faults-of-the-pages.md) | 3 | The explorer counts a shop's payments to itself in its totals, and the dashboard has four smaller faults | Open |
 | [Z5702](Z5702-an-old-transaction-slows-every-write.md) | 3 | Whatever keeps PostgreSQL from cleaning old rows slows each of a shop's writes | Open |
-| [Z5701](Z5701-are-the-hiccups-our-own.md) | 3 | The thread that touches memory ahead may cause a machine's hiccups | Open |
+| [Z5701](Z5701-are-the-hiccups-our-own.md) | 3 | The thread that touches memory ahead may cause a machine's hiccups | Not shown to be a bug |
 | [Z7380](Z7380-a-lone-vote-costs-31-microseconds.md) | 3 | A gateway spends half of its link threads on checking votes | Fixed |
 | [Z7381](Z7381-no-kernel-without-ifma.md) | 3 | A processor with only AVX2 leaves every signature to the slow library | Fixed |
 | [Z6010](Z6010-four-small-leads.md) | 3 | Four small leads from a review of the design | Partly fixed |

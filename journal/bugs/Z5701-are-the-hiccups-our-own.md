@@ -1,6 +1,6 @@
 # Z5701: The thread that touches memory ahead may cause a machine's hiccups
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.** It does not show on one machine.
+> 2027-01-10, `6b8a55a2`. Rank 3. **Not shown to be a bug.**
 
 **Found by** a model, that measured 0.3.0 at full size. It is only a lead.
 
@@ -30,7 +30,14 @@ We had taken the profiles, of seconds 12 to 20, for the whole run. In 50 s of `s
 
 Someone must touch that memory once, and without this thread it is those that vote. So nothing was changed.
 
-## What is left
+## At full size
 
-The disk stood in for the network, and this host was not crowded. The two late machines had 49% and 24% of their worst second stolen, which is the likelier cause.
-To settle it, turn the thread off on half of a cluster's validators, and count on which half the last voters fall. No test shows it.
+We turned the thread off on the odd machines of [one cluster](../runs/full-size-0.4.0.md), and counted on which half the last voters fell.
+
+| Seed | The half without it gave the last vote | A last voter's wait for its rules, ms: with it; without |
+|---|---|---|
+| 9102, 33 dark | For 53% of payments | 2.1; 2.5 |
+| 9103, under attack | For 91% | 15; 39 |
+| 9104, with a cut | For 49% | 12; 21 |
+
+So the thread is not the cause, and under attack it helps. The halves were never swapped, so some of that may be the machines'. The one hiccup of the dark run was at a gateway that lost half of its worst second to other tenants. Nothing was changed, and there is no test.

@@ -161,7 +161,7 @@ But every validator of this cluster was Zen 4, and five lost 18 to 44% to steal.
 The question: what are the figures of 0.3.0, in three runs each with 33 dark and with 33 attacking, and after a region is cut off? Only a machine for each honest validator can say. Every run has 40 million wallets.
 
 `ac682283` ran with the shipped defaults. What ships differs from it by [one condition on relayed fetches](../bugs/Z4900-a-short-reply-refunds-a-fetch.md), and by [no spare memory below 1 GiB](../bugs/Z4723-spare-memory-doubles-a-small-gateway.md). Every machine was Zen 4, and the median one lost 5 to 8% to steal.
-**It missed the second in every run.** [The manual](../../docs/performance.md#at-full-size) has the users' times.
+**It missed the second in every run.** [The manual's table](#the-manuals-figures-for-030) has the users' times.
 
 | Times in ms | 33 dark, seed 8204, 80 s | 8205, 45 s | 8206, 45 s |
 |---|---|---|---|
@@ -201,3 +201,61 @@ We would measure differently, too:
 - **Run the last release on every cluster.** Of our six clusters, only the one that did so told the code from the machines.
 - **Give each liar a machine.** It takes two cores and much of the tunnel from the honest validator beside it, which no real attacker could. We kept that placement, so as not to ease a test that was failing.
 - **Look at the first run before queueing the rest.** Two more runs under attack taught us nothing, and cost the cut and the comparison.
+
+## The manual's figures for 0.3.0
+
+These stood in the manual until 0.4.0.
+
+**This release misses the target.** These are all its runs, on one cluster, with the shipped defaults. They are of `ac682283`, which two small fixes followed. Each cell has three runs, and times are in ms.
+Every machine was Zen 4, and one validator's was about half as fast as the others.
+
+    scripts/many-machines STEP --set-up everyday --seconds S ...    # or hostile
+
+| At 150,000 a second | 33 dark | 33 attacking, with 6,000 hostile senders a second |
+|---|---|---|
+| **Confirmed, p99** | **3,474; 1,409; 27,001** | **Never; about a minute; never** |
+| The median | 524; 426; 1,704 | 1,901 to 5,308, by shard |
+| The worst region's p99 | 5,636; 3,637; 29,885 | Never |
+| Settled a second | 149,000; 148,000; 122,000 | 91,000; 97,000; 94,000 |
+| Still unconfirmed 30 s after the load | None | 9%; 0.6%; 10% |
+| From the tap, p99 | 9,306; 9,830; 34,079 | |
+| Spendable, p99 | 3,539; 1,655; 27,263 | |
+| Read, p99 | 12,190; 10,355; 7,930 | |
+| A validator's µs for a transfer | 11.6; 11.0; 11.4 | |
+| Other tenants took, of the worst validator's machine | 32%; 23%; 62% | 31%; 44%; 29% |
+| The checker | Passed; passed; **P5 broke** | **P5 broke** in all three, and no ledger was compared |
+| Seconds of load | 80, with a checkpoint; 45; 45 | 45 each |
+
+*From the tap* is a shipped wallet's payment of an order, with the read before it signs, until the merchant has verified it. *Spendable* is when the recipient can spend the money.
+
+**The slowest honest validator sets these times.** With 33 dark, nine tenths of a quorum had voted after 218 to 243 ms, and the median validator was two thirds idle. The last vote came after 379 to 706.
+
+Earlier builds did better, on other clusters. No cluster ran them beside this one, so we cannot say how much of the gap is the machines'.
+
+| Build | 33 dark | Attacking | The highest rate |
+|---|---|---|---|
+| [`a536ca7f`](where-the-time-goes.md), between the two releases, one run each | 524 | 18,088 | 300,000 a second had a p99 of 2,261 |
+| [0.2.0](full-size-0.2.0.md), on Zen 5, one run each | 655 | 1,409, under a milder attack | It settled 470,000, with a p99 of 10,093 |
+
+### On one machine
+
+These are real processes on loopback, with real signatures and `fsync`. They show what a transfer costs, and not how long it takes across the world.
+
+**Beside earlier releases.** The builds took turns on 32 idle cores **without IFMA,** where signatures cost over ten times as much, and this release's verifier cannot run. Each cell has three runs, and each build had its own lab.
+
+    lantern-lab bench --validators 10 --faulty 3:dark --wallets 4000000 --rate 100000 --seconds 15 --out run
+    lantern-lab bench --wan --validators 16 --faulty 5:dark --wallets 200000 --rate 12500 --seconds 15 --reads 25 --crash-rate 0.01 --out run
+    lantern-lab solo --committee 100 --wallets 4000000 --rate 150000 --seconds 10 --cores 8 --out run
+
+| | `fb2a8e5`, the first version | 0.2.0 | This release, `30fcf2d9` |
+|---|---|---|---|
+| Ten validators: p99, ms | 6,160, 3,998, 8,913 | 344, 279, 283 | 447, 385, 377 |
+| A validator's µs for a transfer | 42.7, 39.7, 40.9 | 26.1, 25.0, 25.3 | 25.6, 24.6, 25.5 |
+| Sixteen, across the world: p99, ms | | 324, 324, 315 | 324, 328, 324 |
+| A validator's µs | | 56, 55, 57 | 66, 63, 65 |
+| The gateways' µs | | 87, 85, 89 | 117, 111, 116 |
+| One validator of 100: p99, ms | | 254, 252, 254 | 71, 55, 67 |
+| Its µs | | 29.3, 28.9, 29.4 | 31.0, 31.1, 30.9 |
+
+So without IFMA this release is no cheaper than 0.2.0, and among ten validators it is slower. The first version took its turns [on another machine](beside-earlier-releases.md).
+With IFMA, [a signature costs 1.3 µs](../decisions/own-verifier.md), where 0.2.0's default took 14.
