@@ -193,4 +193,4 @@ These scenarios ran unchanged, once each, on 32 idle cores of a Zen 5 with IFMA.
 | `freeze` | Passed. It drained at 1.12 of its measured capacity. [Before this work it halted for good](../bugs/Z7091-two-pauses-beside-f-dark.md), which no test had noticed |
 | `partition` | **Missed.** It drained at 0.867 of capacity, against 0.9. Its first second brought 50,000 receipts, and the next two 101,000 and 113,000. New links and one vote take that half second ([J19](../bugs/J19-slow-drains.md)) |
 
-`every-fault` passed on 16 of those cores at `3d85936a`, where the slowest payment took 8.6 s.
+`every-fault` passed on 16 of those cores at `3d85936a` and at `be6311f2`, where the slowest payment took 8.6 and 8.9 s.
