@@ -2296,3 +2296,7 @@ A model that made none of the changes read their diffs. It ran no test.
 | `neither_a_backlog_nor_an_outage_…` | **As strict** on early copies, and **weaker on liveness,** as the rule is | No copy before 5 s stays for all three cases. While all ail, a copy is now demanded at 20 s and not at 5 s. Both ends are pinned, and that is within B7's 30 s |
 
 That guard in `hostile.test.ts` now counts both kinds of read.
+
+## The earliest receipt that is left
+
+"Give the earliest receipt that is left" changed the last line of `the_earliest_receipt_is_that_of_a_quorum_…`. With two of four keeping a receipt it demanded 410, which is [Z5103](bugs/Z5103-earliest-denies-a-kept-receipt.md). It now demands their receipt, 410 when none keeps one, and the receipt that only the farthest keeps.

@@ -941,8 +941,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4720](Z4720-a-prompt-liar-keeps-proofs-long.md) | 3 | One liar that answers at once keeps the proofs of reads long | Open |
 | [Z4721](Z4721-one-order-signed-offline-twice-at-once.md) | 2 | Of two calls that signed one order offline, one could be refused | Fixed |
 | [Z4722](Z4722-a-dropped-write-of-the-send-log-goes-on.md) | 2 | A write of the send log whose caller was dropped could land after the next | Fixed |
-| [Z4900](Z4900-a-short-reply-refunds-a-fetch.md) | 3 | Any short reply gives back what a relayed fetch has paid | Open |
-| [Z4901](Z4901-liars-take-a-laggards-turns.md) | 2 | Liars take nearly all the turns of a validator that needs a relay | Partly fixed |
+| [Z4900](Z4900-a-short-reply-refunds-a-fetch.md) | 3 | Any short reply gives back what a relayed fetch has paid | Fixed |
+| [Z4901](Z4901-liars-take-a-laggards-turns.md) | 2 | Liars take nearly all the turns of a validator that needs a relay | Fixed |
 | [Z4723](Z4723-spare-memory-doubles-a-small-gateway.md) | 3 | Spare memory could double a small gateway under attack | Fixed below 1 GiB |
 | [Z4500](Z4500-late-polls-read-the-disk.md) | 2 | Late polls of the feed read the disk, and merchants fell 15 s behind | Fixed |
 | [Z4600](Z4600-a-retired-key-and-f-liars-prove-a-balance.md) | 2 | A retired key and `f` liars prove any balance to a reader that missed the roster | Fixed |
@@ -1022,7 +1022,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5309](Z5309-a-newcomer-never-writes-its-vault.md) | 3 | A newcomer copies nothing to a new vault's folder, and fills up | Open |
 | [Z5106](Z5106-giving-way-to-a-dead-standby.md) | 3 | A validator gives way to a standby that is dead, until it is restarted | Open |
 | [Z5615](Z5615-chown-looks-like-a-restore.md) | 3 | `chown -R` on an anchor's files counts as a restore, and costs a recovery | Open |
-| [Z5103](Z5103-earliest-denies-a-kept-receipt.md) | 3 | `?earliest=true` says 410 once `f + 1` validators lack a receipt that others keep | Open |
+| [Z5103](Z5103-earliest-denies-a-kept-receipt.md) | 3 | `?earliest=true` says 410 once `f + 1` validators lack a receipt that others keep | Fixed |
 | [Z5210](Z5210-a-keyring-cannot-cancel.md) | 3 | A keyring's payment cannot be cancelled as its guide says | Open |
 | [Z7027](Z7027-a-missing-file-ends-a-replacement.md) | 3 | With the ceremony's file missing, `holder join` calls a replacement done, and the leaver can still sign | Open |
 | [Z7028](Z7028-two-of-three-cannot-sign.md) | 3 | A shared account that is funded before its ceremony's last lap is lost with one holder and the file | Open |

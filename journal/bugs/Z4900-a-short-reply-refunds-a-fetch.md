@@ -1,6 +1,6 @@
 # Z4900: Any short reply gives back what a relayed fetch has paid
 
-> 2027-01-10, `6526925c`. Rank 3. **Open.**
+> 2027-01-10, `6526925c`. Rank 3. **Fixed.**
 
 **Found by** a model, in a second reading of [the ration on relayed fetches](../decisions/relaying-apart.md). No attacker was run.
 
@@ -10,6 +10,9 @@ Votes still have their own connection.
 **A fix that lost.** In `ac682283`, only entries or a blob gave anything back. But version 1 asks about spells and tenures by requests for blobs, so a validator that was cut off could ask only four of those a second through each gateway.
 The simulator's seed 29 then broke P5, and we took the fix out.
 
-**What might mend it.** Let the first reply of any kind give the price back, but remember the fetch, and charge for entries or a blob that come later. Honest traffic would pay about what it does now. A draft of that passed seed 29, and was put to no other test. The test below would then have to send the long answer too.
+**The fix** is that one again, now that version 1 is gone: only entries or a blob give the price back. A second request under an id that is still unanswered is dropped, since only one of the two answers would be charged.
+To refund on any reply and charge the long one later was not taken. A status comes back sooner than a read from disk, so a liar could start many fetches before the first was charged.
 
-**Test.** `only_entries_or_a_blob_give_back_what_a_fetch_paid`, in [`relaying.rs`](../../crates/gateway-rules/tests/gateway/relaying.rs), is expected to fail.
+**What it cost.** A fetch that is refused, as busy or not kept, uses up its turn.
+
+**Test.** `only_entries_or_a_blob_give_back_what_a_fetch_paid`, in [`relaying.rs`](../../crates/gateway-rules/tests/gateway/relaying.rs), was expected to fail, and passes unchanged.

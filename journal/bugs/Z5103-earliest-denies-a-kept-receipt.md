@@ -1,6 +1,6 @@
 # Z5103: `?earliest=true` says 410 once `f + 1` validators lack a receipt that others keep
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -8,6 +8,8 @@
 
 **Cause, as read.** `answer_if_ready` in `crates/gateway-rules/src/quorum_calls/call.rs` says `ReceiptExpired` after `f + 1` denials, whatever receipts it holds. So one liar and one validator that has caught up are enough too.
 
-**What might mend it.** Count a denial towards the quorum, and give the earliest of the receipts that came.
+**The fix.** Once over `f` lack the receipt, the gateway waits for the rest, or for its first retry, and gives the earliest that came. It says 410 only if none did.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/nodes/z5103_earliest_denies_a_kept_receipt.py), which is expected to show it.
+**What it cost.** Such an answer may be later than a receipt that has been pruned. But no better one can ever come, and the shop never took a late date for a proof. The API's text now says so, and so does the changelog.
+
+**The test** is the end of `the_earliest_receipt_is_that_of_a_quorum_…`, in [`lookups.rs`](../../crates/gateway-rules/tests/gateway/lookups.rs).

@@ -59,7 +59,7 @@ Among 31 with the worst liars, the gateway took in 21 and 24 MB/s before, and 5.
 ## What it costs, and what is left
 
 - A gateway may hold two connections to a validator. A validator that is cut off fetches at most 8 MB/s through each gateway.
-- `f` liars that keep asking give it one turn in `f + 1`, which among 100 is one fetch in 8 s at each gateway.
+- `f` liars that keep asking give it one turn in `f + 1`, which among 100 is [2 MB in 8 s](../bugs/Z4901-liars-take-a-laggards-turns.md) at each gateway.
 - Liars can still send a gateway any amount of other answers that it did not ask for. Checks of those are bounded, at a fiftieth of a core for each kind and link and a thread of overtime, but their bytes are not.
 - The lab's worst liar silences itself for much of a run, since its flood of signatures makes the gateway rest its link. One without that flood is harder on the mended gateway, and has not been run at full size.
 

@@ -119,6 +119,7 @@ impl QuorumCalls {
 
     /// Anyone can have a transfer certified again under a later date, but an honest validator shows the receipt that it
     /// settled by. So if a quorum had settled it by some time, the earliest of any quorum's receipts is from before then.
+    /// Once no quorum keeps one, the earliest that is left is the best evidence that there will ever be.
     pub fn earliest_receipt(
         &mut self,
         context: &mut Context,

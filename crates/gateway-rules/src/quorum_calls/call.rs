@@ -103,18 +103,25 @@ impl QuorumCall {
         let Some((ticket, _)) = self.caller else {
             return false;
         };
-        let is_not_kept = |reply: &&Reply| **reply == Reply::Rejected(RequestError::NotKept);
         let result = match self.conclude(context) {
             Some(response) => Ok(response),
-            None if self.replies.values().filter(is_not_kept).count()
-                > context.network.faults() =>
-            {
-                Err(Code::ReceiptExpired.into())
-            }
+            None if self.is_out_of_receipts(context) => Err(Code::ReceiptExpired.into()),
             None => return false,
         };
         context.answer(ticket, result);
         true
+    }
+
+    /// Whether so many lack a receipt that no quorum will ever show one, and the rest have had their time to.
+    fn is_out_of_receipts(&self, context: &Context) -> bool {
+        let is_not_kept = |reply: &&Reply| **reply == Reply::Rejected(RequestError::NotKept);
+        self.replies.values().filter(is_not_kept).count() > context.network.faults()
+            && self.replies.len() >= context.network.quorum()
+            && (self.repeats > 0 || self.has_heard_all(context))
+    }
+
+    fn has_heard_all(&self, context: &Context) -> bool {
+        (context.peers.up()).all(|peer| self.replies.contains_key(&peer))
     }
 
     /// Whether `reply` answers this request. Its signatures are good, but a Byzantine validator
@@ -227,10 +234,7 @@ impl QuorumCall {
             }
             // Only the caller can tell which answers are of use, so it is given all that come in time.
             Request::Credits(_) => {
-                let has_all = context
-                    .peers
-                    .up()
-                    .all(|peer| self.replies.contains_key(&peer));
+                let has_all = self.has_heard_all(context);
                 let is_enough = match has_all || self.repeats >= tuning::REPEATS_FOR_CREDITS {
                     true => self.replies.len() > context.network.faults(),
                     false => has_retried && self.replies.len() >= quorum,
@@ -250,7 +254,8 @@ impl QuorumCall {
                 let earliest = receipts
                     .iter()
                     .min_by_key(|it| it.certificate.header.issued)?;
-                (receipts.len() >= quorum).then(|| Response::Receipt(Box::clone(earliest)))
+                (receipts.len() >= quorum || self.is_out_of_receipts(context))
+                    .then(|| Response::Receipt(Box::clone(earliest)))
             }
             Request::Deliver(_) => {
                 let settled = replies
@@ -283,10 +288,7 @@ impl QuorumCall {
                 let is_enough = matches!(self.request, Request::Undecided(..))
                     || whole.count() >= quorum
                     || has_retried
-                    || context
-                        .peers
-                        .up()
-                        .all(|peer| self.replies.contains_key(&peer));
+                    || self.has_heard_all(context);
                 is_enough.then(|| Response::Undecided(pages.cloned().collect()))
             }
         }

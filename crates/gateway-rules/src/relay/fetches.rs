@@ -4,19 +4,23 @@
 //! have every other one send us all that it may, all at once. So all such requests share one rate. Each pays for a full
 //! answer before it leaves, and gets back what its answer did not take.
 //!
-//! Whoever was served longest ago goes next. So each liar can go ahead of an honest validator only once.
+//! Whoever was served longest ago goes next. So each liar can go ahead of an honest validator only once. A turn is worth a
+//! full answer: until an asker has drawn that much, it goes on without waiting, one request at a time.
 
 use crate::{context::Context, tuning::relay::FETCHED_BYTES_PER_MILLI};
-use lantern_core::{PROMPT, RateLimit};
+use lantern_core::{PROMPT, READ_LIFETIME, RateLimit};
 use lantern_protocol::{
     Digest, Signed, ValidatorId, encode,
-    wire::{MAX_FRAME, RelayedMessage, ReplyFrame, Request},
+    wire::{MAX_FRAME, RelayedMessage, Reply, ReplyFrame, Request},
 };
-use lantern_safety::Instant;
-use std::collections::{BTreeMap, VecDeque};
+use lantern_safety::{Duration, Instant};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry::Vacant};
 
 /// A validator adds no entry to an answer beyond this.
 const FULL_ANSWER: u64 = MAX_FRAME as u64 / 4;
+
+/// After so long, an asker has turned to another peer.
+const LAPSE: Duration = Duration(2 * PROMPT.0);
 
 /// The first byte of a payload that is a reply.
 const REPLY: u8 = 1;
@@ -27,14 +31,25 @@ struct Asker {
     waiting: VecDeque<(Instant, u64, Signed<RelayedMessage>)>,
     /// The number of its last turn.
     turn: u64,
+    /// The bytes that it may still draw on that turn.
+    left: u64,
+    /// Until when its last request out of turn may still be answered promptly.
+    busy_until: Instant,
+}
+
+/// A request that has left.
+struct Sent {
+    at: Instant,
+    /// Whether it took a turn, and so has paid for a full answer.
+    has_paid: bool,
 }
 
 #[derive(Default)]
 pub struct Fetches {
     askers: BTreeMap<ValidatorId, Asker>,
     turns: u64,
-    /// When each request left, by its asker, its addressee and its id.
-    unanswered: BTreeMap<(ValidatorId, ValidatorId, u64), Instant>,
+    /// By its asker, its addressee and its id.
+    unanswered: BTreeMap<(ValidatorId, ValidatorId, u64), Sent>,
     limit: RateLimit<FETCHED_BYTES_PER_MILLI>,
 }
 
@@ -54,46 +69,82 @@ impl Fetches {
         self.send_due(context);
     }
 
-    /// If `relayed` answers such a request, settles what that paid.
+    /// If `relayed` answers such a request, settles what that costs.
     pub fn hear(&mut self, now: Instant, relayed: &Signed<RelayedMessage>) {
         let RelayedMessage { to, payload, .. } = &relayed.statement;
-        if let Some((&REPLY, frame)) = payload.split_first()
-            && let Some((id, _)) = ReplyFrame::peek(frame)
-            && self.unanswered.remove(&(*to, relayed.signer, id)).is_some()
-        {
-            // A fellow liar's answer can be of any length, and must not cost the others more turns.
-            let length = FULL_ANSWER.min(payload.len() as u64);
-            self.limit.charge(now, length);
+        let Some(id) = id_of_answer(payload) else {
+            return;
+        };
+        let Some(sent) = self.unanswered.remove(&(*to, relayed.signer, id)) else {
+            return;
+        };
+
+        // A fellow liar's answer can be of any length, and must not cost the others more turns.
+        let length = FULL_ANSWER.min(payload.len() as u64);
+        self.limit.charge(now, length);
+        let asker = self.askers.entry(*to).or_default();
+        if sent.has_paid {
             self.limit.refund(FULL_ANSWER);
+            asker.left = FULL_ANSWER - length;
+        } else {
+            asker.left = asker.left.saturating_sub(length);
+            asker.busy_until = now;
         }
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        // By then its asker has turned to another peer.
-        let has_lapsed = |at: Instant| context.now >= at + PROMPT * 2;
-        self.unanswered.retain(|_, left| !has_lapsed(*left));
+        let now = context.now;
+        // What has not paid yet is charged however late its answer is.
+        let kept = |sent: &Sent| if sent.has_paid { LAPSE } else { READ_LIFETIME };
+        self.unanswered.retain(|_, sent| now < sent.at + kept(sent));
         for Asker { waiting, .. } in self.askers.values_mut() {
-            while waiting.pop_front_if(|it| has_lapsed(it.0)).is_some() {}
+            while waiting.pop_front_if(|it| now >= it.0 + LAPSE).is_some() {}
         }
         self.send_due(context);
     }
 
     fn send_due(&mut self, context: &mut Context) {
-        while self.limit.allows(context.now, PROMPT)
-            && let Some(asker) = (self.askers.values_mut())
-                .filter(|asker| !asker.waiting.is_empty())
-                .min_by_key(|asker| asker.turn)
+        let now = context.now;
+        while let Some(asker) = (self.askers.values_mut())
+            .filter(|asker| !asker.waiting.is_empty())
+            .filter(|asker| asker.may_go_on(now) || self.limit.allows(now, PROMPT))
+            .min_by_key(|asker| asker.turn)
             && let Some((_, id, relayed)) = asker.waiting.pop_front()
         {
-            self.turns += 1;
-            asker.turn = self.turns;
-            self.limit.charge(context.now, FULL_ANSWER);
-
             let to = relayed.statement.to;
-            (self.unanswered).insert((relayed.signer, to, id), context.now);
+            // Of two requests with one id, only one answer would be charged.
+            let Vacant(place) = self.unanswered.entry((relayed.signer, to, id)) else {
+                continue;
+            };
+            let has_paid = !asker.may_go_on(now);
+            if has_paid {
+                self.turns += 1;
+                asker.turn = self.turns;
+                self.limit.charge(now, FULL_ANSWER);
+            } else {
+                asker.busy_until = now + LAPSE;
+            }
+            place.insert(Sent { at: now, has_paid });
             context.ask(vec![to], Request::Relayed(relayed));
         }
     }
+}
+
+impl Asker {
+    fn may_go_on(&self, now: Instant) -> bool {
+        self.left > 0 && now >= self.busy_until
+    }
+}
+
+/// The id of the reply in `payload`, if that is entries or a blob. An asker can have any other sent under the same id.
+fn id_of_answer(payload: &[u8]) -> Option<u64> {
+    let (id, kind) = ReplyFrame::peek(payload.strip_prefix(&[REPLY])?)?;
+    let kinds = [
+        Reply::Entries(Vec::new()),
+        Reply::SharedEntries(Vec::new()),
+        Reply::Blob(Vec::new()),
+    ];
+    (kinds.iter().any(|reply| encode(reply)[0] == kind)).then_some(id)
 }
 
 /// The id of the request in `payload`, if that is for entries or a blob.

@@ -241,7 +241,13 @@ fn the_earliest_receipt_is_that_of_a_quorum_whatever_a_liar_shows() {
     assert_eq!(earliest(&mut world), Err(Code::Unavailable));
     world.cast(3..4, Role::Honest);
     world.validators[3].keeps = false;
+    assert_eq!(earliest(&mut world), Ok(first + 500));
+
+    // Z5103. Only the farthest keeps one.
+    (world.validators[0].keeps, world.validators[1].keeps) = (false, false);
     assert_eq!(earliest(&mut world), Err(Code::ReceiptExpired));
+    (world.validators[3].keeps, world.round_trips[3]) = (true, 200);
+    assert_eq!(earliest(&mut world), Ok(first));
 }
 
 /// Bugs Z2123 and Z2124. A receipt takes a validator 50 ms, and one client keeps 32 lookups under way.

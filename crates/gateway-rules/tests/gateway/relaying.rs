@@ -130,9 +130,8 @@ fn fetches_beside(reply: &Reply) -> usize {
     answered
 }
 
-/// Open bug Z4900.
+/// Bug Z4900.
 #[test]
-#[should_panic(expected = "Z4900")]
 fn only_entries_or_a_blob_give_back_what_a_fetch_paid() {
     assert_eq!(fetches_beside(&Reply::Entries(Vec::new())), 300);
     assert!(fetches_beside(&Reply::Checkpoint(None)) <= 17, "Z4900");
@@ -142,4 +141,61 @@ fn only_entries_or_a_blob_give_back_what_a_fetch_paid() {
 #[test]
 fn an_answer_of_any_length_costs_one_turn() {
     assert!(fetches_beside(&Reply::Blob(vec![0; 7 << 20])) >= 14);
+}
+
+/// Bug Z4901. Among 100, 33 liars keep asking for entries that nobody sends. Each of the laggard's answers takes 200 ms.
+#[test]
+fn a_laggard_draws_a_full_answer_in_its_turn_however_many_fetches_that_takes() {
+    const HONEST: ValidatorId = 43;
+    let liars = 10..HONEST;
+    let mut world = World::new(100, 20);
+    for validator in &mut world.validators[10..=HONEST.into()] {
+        validator.phase = Phase::Joining;
+    }
+    world.run(3_000);
+
+    let mut answered = 0;
+    for step in 0..100 {
+        for liar in liars.clone() {
+            ask(&mut world, liar, step, Request::Fetch(Vec::new()));
+        }
+        if step % 10 == 0 && answered == 0 {
+            ask(&mut world, HONEST, 0, Request::Fetch(Vec::new()));
+        }
+        world.run(200);
+        if carried(&world, &[HONEST]) > answered as usize {
+            answer(&mut world, SOURCE, HONEST, answered, 40_000);
+            answered += 1;
+            ask(&mut world, HONEST, answered, Request::Fetch(Vec::new()));
+        }
+    }
+    assert!(answered >= 50, "{answered} fetches in 20 s");
+}
+
+/// Bug Z4901. A short answer comes first, so that the liar may go on without a turn.
+#[test]
+fn what_is_drawn_out_of_turn_is_charged_even_if_it_comes_late() {
+    let mut world = world();
+    let (liar, mut answered) = (LIARS[0], 0);
+    for _ in 0..300 {
+        ask(&mut world, liar, answered, Request::Fetch(Vec::new()));
+        if carried(&world, &[liar]) > answered as usize {
+            let bytes = (answered as usize % 2) << 21;
+            answer(&mut world, SOURCE, liar, answered, bytes);
+            answered += 1;
+        }
+        world.run(10);
+    }
+    assert!(answered / 2 <= 17, "{answered}");
+
+    let mut world = self::world();
+    ask(&mut world, liar, 0, Request::Fetch(Vec::new()));
+    answer(&mut world, SOURCE, liar, 0, 0);
+    ask(&mut world, liar, 1, Request::Fetch(Vec::new()));
+    world.run(5_000);
+    answer(&mut world, SOURCE, liar, 1, 2 << 20);
+    for id in 2..10 {
+        ask(&mut world, liar, id, Request::Fetch(Vec::new()));
+    }
+    assert_eq!(carried(&world, &[liar]), 2 + 3);
 }
