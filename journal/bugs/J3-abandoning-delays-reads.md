@@ -1,7 +1,7 @@
 # J3: Abandoning transfers faster than they are finished delays reads without bound
 
 > 2027-01-02, `79a8f58`. **Partly fixed.** Since this page, finishing is [four times as fast, and fair among callers](../decisions/reads-under-attack.md), and `many_addresses_that_abandon…` passes.
-> What is left delays only the accounts that the flood pays. `new_addresses_that_each_abandon_a_batch…` shows it, and is expected to fail.
+> It is now [bounded for each payee](#back-pressure-for-each-payee). The bound is large in a large committee.
 
 ## How it showed
 
@@ -54,3 +54,24 @@ In 400 seeds of each of seven mixes of modes, no read was wrong and no recovery 
 **What is left.** Ever new addresses can abandon over 20,000 transfers a second. Reads of the accounts that those pay then wait without bound. Lying validators can make them wait for minutes, and among 100 validators so can one address.
 
 **What a user can do.** Block those addresses or peers.
+
+## Back-pressure for each payee
+
+Since 2027-01-10, a payee on which strangers hold 16,384 open locks is *crowded* ([`payees.rs`](../../crates/validator-rules/src/replica/payees.rs)). An address may then have open to it only a tenth of what it brought in about the last ten seconds, and an equal part of 1,024 more, which is at least one.
+An honest gateway has under a second in flight, so it fits. Whoever abandons must bring nine transfers that settle for each, or a new address for each.
+
+| Option | Why it lost |
+|---|---|
+| One limit for all strangers | Tried above: it kept out 22 of 29 honest requests |
+| A hard cap for each payee | Argued: whoever keeps a popular shop at its cap would have every unlisted gateway's batches refused |
+| Refuse only the runs that pay it | It needs a new reason for a refusal, which gateways of 0.3.0 cannot read |
+| A fixed free part for each address | Argued: 64 each lets 312 new addresses a second outrun finishing again |
+
+In the simulator, a new address abandoned 4,096 transfers to one shop every 100 ms, for 6 s. Each validator held up to 124,016 locks before, and holds under 32,768 now. The shop's read takes under 2 s.
+Meanwhile an unlisted gateway paid that shop 1,000 times a second, and newcomers paid it once, and another account 199 times. None was refused.
+
+**What it cost.** While a payee is crowded, an unlisted gateway that is new, or whose traffic leaps, is told `Busy` for a whole batch that pays it more than its part. Listed gateways are not counted. A stranger's transfer costs two more hashes, and one more look at its lock.
+
+**What is left.** The limit is each validator's. Strangers that leave other locks at each still add up: among ten the read took 4.2 s, and among 100 it would be about a minute, by arithmetic. Liars' locks are limited as before. Over 20,000 new addresses a second can still outrun finishing, which is [Z71](Z71-a-flood-from-many-addresses.md).
+
+`new_addresses_that_each_abandon_a_batch…` and `a_lasting_flood_from_new_addresses…` fail without it. `strangers_that_flood_each_validator_apart…` is expected to fail.

@@ -3,7 +3,7 @@
 use super::*;
 use lantern_protocol::{
     Millis, Query, Read,
-    wire::{Request, RequestError},
+    wire::{Reply, Request, RequestError},
 };
 use lantern_sim::Party;
 use std::ops::Range;
@@ -134,9 +134,8 @@ fn many_addresses_that_abandon_faster_than_validators_finish_delay_no_read_for_l
     assert!(took < LIMIT, "the read took {took} ms");
 }
 
-/// What is left of J3. Nothing tells a new address from an honest one, and the shop's read must wait for all that pays it.
+/// Bug J3. Nothing tells a new address from an honest one, and the shop's read must wait for all that pays it.
 #[test]
-#[should_panic(expected = "the read took")]
 fn new_addresses_that_each_abandon_a_batch_delay_no_read_of_the_account_that_they_pay() {
     let mut cluster = Cluster::new(Founding::new(4, &[100; 4 + 6 * 512], Parameters::default()));
     for first in (4..).step_by(512).take(6) {
@@ -146,6 +145,61 @@ fn new_addresses_that_each_abandon_a_batch_delay_no_read_of_the_account_that_the
         let from = cluster.add_client();
         cluster.tell(from, 0..4, Request::Vote(batch));
     }
+    let began = cluster.now();
+    cluster.read(SHOP, ALL).unwrap();
+    let took = cluster.now() - began;
+    assert!(took < 2_000, "the read took {took} ms");
+}
+
+/// Bug J3. A new address abandons 4,096 transfers to the shop every 100 ms, which is twice what validators finish. Meanwhile an
+/// unlisted gateway pays the shop 1,000 times a second, a newcomer pays it once, and another pays somebody else.
+#[test]
+fn a_lasting_flood_from_new_addresses_delays_no_read_for_long_and_keeps_out_no_payer() {
+    const STEPS: usize = 60;
+    const HONEST_SENDERS: usize = 1_500;
+    let balances = vec![100; 4 + HONEST_SENDERS + 256 * STEPS];
+    let mut cluster = Cluster::new(Founding::new(4, &balances, Parameters::default()));
+    let founding = cluster.founding.clone();
+    let pay = |cluster: &mut Cluster, senders: Range<usize>, nth, payee| {
+        let batch = Vec::from_iter(senders.map(|it| founding.transfer(it, nth, payee, 1)));
+        let batch = cluster.batch(&batch);
+        let certificate = cluster.collect(&batch, ALL, &[]);
+        let settle = Request::Certify(certificate.clone());
+        cluster.tell(cluster.client(), 0..4, settle);
+        assert!(certificate.votes.len() >= 3);
+    };
+    for nth in 0..50 {
+        pay(&mut cluster, 4..104, nth, SHOP);
+        cluster.run(100);
+    }
+
+    let mut most_locked = 0;
+    for step in 0..STEPS {
+        let first = 4 + HONEST_SENDERS + 256 * step;
+        let slots = (first..first + 256).flat_map(|id| (0..16).map(move |nth| (id, nth)));
+        let flood = Vec::from_iter(slots.map(|(id, nth)| founding.transfer(id, nth, SHOP, 1)));
+        let from = cluster.add_client();
+        cluster.tell(from, 0..4, Request::Vote(cluster.batch(&flood)));
+        cluster.run(50);
+        most_locked = most_locked.max(cluster.validator(0).status().locked * 16);
+        if step < 40 {
+            pay(&mut cluster, 4..104, 50 + step as u64, SHOP);
+        }
+
+        if step % 20 == 19 {
+            let first = 104 + step * 20;
+            for (senders, payee) in [(first..first + 1, SHOP), (first + 1..first + 200, BOB)] {
+                let batch = senders.clone().map(|it| founding.transfer(it, 0, payee, 1));
+                let (from, batch) = (cluster.add_client(), Vec::from_iter(batch));
+                let id = cluster.tell(from, [0], Request::Vote(cluster.batch(&batch)));
+                let reply = cluster.await_reply(id, cluster.now() + 100);
+                assert!(matches!(reply, Some((_, Reply::Vote { .. }))), "{reply:?}");
+            }
+        }
+        cluster.run(50);
+    }
+    assert!((16_384..32_768).contains(&most_locked), "{most_locked}");
+
     let began = cluster.now();
     cluster.read(SHOP, ALL).unwrap();
     let took = cluster.now() - began;
@@ -169,6 +223,22 @@ fn floods_among_ten(count: usize) -> (Cluster, Vec<Vec<SignedTransfer>>) {
     };
     let floods = (4..).step_by(128).take(count).map(flood).collect();
     (cluster, floods)
+}
+
+/// What is left of J3. Each validator's limit holds, but each has been left other locks.
+#[test]
+#[should_panic(expected = "the read took")]
+fn strangers_that_flood_each_validator_apart_delay_no_read_of_the_account_that_they_pay() {
+    let (mut cluster, floods) = floods_among_ten(7 * 8);
+    for (validator, flood) in (0..7).cycle().zip(floods) {
+        let from = cluster.add_client();
+        cluster.tell(from, [validator], Request::Vote(cluster.batch(&flood)));
+    }
+    let began = cluster.now();
+    let honest = Vec::from_iter(0..7);
+    let is_read = cluster.read(SHOP, &honest).is_some();
+    let took = cluster.now() - began;
+    assert!(is_read && took < 2_000, "the read took {took} ms");
 }
 
 /// Nothing can be finished, so whatever is locked stays so.
