@@ -65,6 +65,7 @@ An honest gateway has under a second in flight, so it fits. Whoever abandons mus
 | One limit for all strangers | Tried above: it kept out 22 of 29 honest requests |
 | A hard cap for each payee | Argued: whoever keeps a popular shop at its cap would have every unlisted gateway's batches refused |
 | Refuse only the runs that pay it | It needs a new reason for a refusal, which gateways of 0.3.0 cannot read |
+| Count an address's own locks against it too | Built first. Three older traps failed: one unlisted gateway that pays one shop in a backlog was refused, though its own limit already bounds it |
 | A fixed free part for each address | Argued: 64 each lets 312 new addresses a second outrun finishing again |
 
 In the simulator, a new address abandoned 4,096 transfers to one shop every 100 ms, for 6 s. Each validator held up to 124,016 locks before, and holds under 32,768 now. The shop's read takes under 2 s.

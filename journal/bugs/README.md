@@ -1060,7 +1060,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [KN18](KN18-what-a-change-of-keys-leaves-behind.md) | 3 | A folder with only the genesis reaches no validator once all keys have changed, and a newcomer inherits `shun` | Open |
 | [KN11](KN11-liars-feeds-stop-votes.md) | 2 | Liars' feeds can fill a log between two checkpoints, with no withholder | Open |
 | [KN13](KN13-a-shared-vault-stops-payments.md) | 3 | An outage of a vault that over `f` validators share stops payments once they are full | Open |
-| [KN12](KN12-anyone-can-hold-up-a-backend.md) | 2 | Anyone can hold up a backend's transfers for 30 s by sending them first, and liars can hold up catching up while `f` are silent | Open |
+| [KN12](KN12-anyone-can-hold-up-a-backend.md) | 2 | Anyone can hold up a backend's transfers for 30 s by sending them first, and liars can hold up catching up while `f` are silent | Partly fixed |
 | [KN17](KN17-a-payout-took-31-seconds.md) | 3 | On an overloaded machine, a payout file took 30.9 s | Open |
 | [KN4](KN4-a-payout-is-paid-again-after-founding.md) | 1 | After founding again, a repeated payout pays every row again | Fixed for a folder that is kept |
 | [Z6006](Z6006-deposits-after-founding-again.md) | 1 | After founding again, new deposits are dropped, and held ones are freed | Fixed, but for a shop's holds |

@@ -115,9 +115,11 @@ impl Schedule {
             (context.clients.held_by(owner.client) + self.queue.len_of(owner.client))
                 / owner.weight()
         };
+        // Only those that anyone can be are rationed, so a backend takes all its senders back.
+        let outranks = by.owner.has_token() && !sender.owner.has_token();
         let is_lighter = by.owner != sender.owner
             && burden(by.owner) < burden(sender.owner) / 2
-            && context.clients.may_take_over(context.now, by.owner);
+            && (outranks || context.clients.may_take_over(context.now, by.owner));
         let is_away = matches!(sender.state, State::Away { .. });
         let is_from_sibling = context.siblings.owner_of(by.ticket).is_some();
         if !is_lighter && by.since >= sender.turn && !(is_away && is_from_sibling) {

@@ -66,6 +66,17 @@ fn a_client_with_a_long_line_cannot_delay_a_transfer_by_submitting_it_first() {
     assert_eq!(waits_of(&world, 2).len(), 2);
 }
 
+/// Bug KN12. The backend has a token, and pays for 500 senders.
+#[test]
+fn nor_can_it_delay_the_many_transfers_of_a_backend() {
+    let mut world = backlog();
+    world.gateways[0].set_weights([(2, 1)].into());
+    world.submit(0, 1, pay(&world, 0..500, 2));
+    world.submit(0, 2, pay(&world, 0..500, 2));
+    world.run(1_500);
+    assert_eq!(waits_of(&world, 2).len(), 2 * 500);
+}
+
 #[test]
 fn a_payment_that_overtook_its_funding_keeps_waiting_while_the_backlog_lasts() {
     let mut world = backlog();

@@ -5,6 +5,7 @@
 //! what it has lately brought, and an equal part of a small allowance. An honest gateway has less than that in flight. One that
 //! abandons must complete nine transfers for each, and validators finish a tenth of what they can settle.
 //!
+//! The address with the oldest lock is not charged for its own, so one that is alone in a backlog is judged only by what it has left.
 //! Payees are counted by a secret hash, so a few others share each one's count, and nobody can choose which.
 
 use super::Replica;
@@ -29,6 +30,36 @@ struct Run {
     payees: Box<[u16]>,
 }
 
+/// The open locks on one payee.
+#[derive(Clone, Copy, Debug, Default)]
+struct Open {
+    /// The address that brought the oldest, and how many are its own.
+    first: u64,
+    firsts: u32,
+    others: u32,
+}
+
+impl Open {
+    fn add(&mut self, address: u64) {
+        if self.firsts == 0 || self.first == address {
+            self.first = address;
+            self.firsts += 1;
+        } else {
+            self.others += 1;
+        }
+    }
+
+    fn is_crowded_for(&self, address: u64) -> bool {
+        self.others
+            + if self.first == address {
+                0
+            } else {
+                self.firsts
+            }
+            >= CROWDED_AT
+    }
+}
+
 #[derive(Debug, Default)]
 struct Caller {
     /// The locks that it has lately brought. Each sweep forgets a part.
@@ -41,7 +72,7 @@ struct Caller {
 pub(super) struct Payees {
     runs: Vec<Run>,
     /// The locks of those runs, by their payees' hashes.
-    open: Vec<u32>,
+    open: Vec<Open>,
     callers: BTreeMap<u64, Caller>,
     /// How many callers were crowding at the last count.
     crowders: usize,
@@ -53,7 +84,7 @@ impl Payees {
     pub fn new() -> Self {
         Self {
             runs: Vec::new(),
-            open: vec![0; COUNTS],
+            open: vec![Open::default(); COUNTS],
             callers: BTreeMap::new(),
             crowders: 0,
             count_at: Instant::default(),
@@ -61,13 +92,13 @@ impl Payees {
         }
     }
 
-    fn crowded(&self, payees: &[u16]) -> usize {
-        let is_crowded = |payee: &&u16| self.open[usize::from(**payee)] >= CROWDED_AT;
+    fn crowded(&self, address: u64, payees: &[u16]) -> usize {
+        let is_crowded = |payee: &&u16| self.open[usize::from(**payee)].is_crowded_for(address);
         payees.iter().filter(is_crowded).count()
     }
 
     fn has_room(&self, address: u64, payees: &[u16]) -> bool {
-        let new = self.crowded(payees);
+        let new = self.crowded(address, payees);
         let (brought, crowding) =
             (self.callers.get(&address)).map_or((0, 0), |it| (it.brought, it.crowding));
         let part = (SHARED_ALLOWANCE / (self.crowders + 1)).max(1);
@@ -76,13 +107,15 @@ impl Payees {
 
     /// Counts again, for the `runs` that are still open.
     fn count(&mut self) {
-        self.open.fill(0);
-        for &payee in self.runs.iter().flat_map(|run| &run.payees) {
-            self.open[usize::from(payee)] += 1;
+        self.open.fill(Open::default());
+        for run in &self.runs {
+            for &payee in &run.payees {
+                self.open[usize::from(payee)].add(run.address);
+            }
         }
         self.callers.values_mut().for_each(|it| it.crowding = 0);
         for run in &self.runs {
-            let crowding = self.crowded(&run.payees);
+            let crowding = self.crowded(run.address, &run.payees);
             self.callers.entry(run.address).or_default().crowding += crowding;
         }
         self.crowders = self.callers.values().filter(|it| it.crowding > 0).count();
@@ -122,13 +155,13 @@ impl Replica {
             );
 
             let all = &mut self.payees;
-            let crowding = all.crowded(&payees);
+            let crowding = all.crowded(address, &payees);
             let caller = all.callers.entry(address).or_default();
             all.crowders += usize::from(caller.crowding == 0 && crowding > 0);
             caller.crowding += crowding;
             caller.brought += payees.len();
             for &payee in &payees {
-                all.open[usize::from(payee)] += 1;
+                all.open[usize::from(payee)].add(address);
             }
             all.runs.push(Run {
                 address,
