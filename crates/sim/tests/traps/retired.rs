@@ -7,7 +7,8 @@ use super::{
     *,
 };
 use lantern_protocol::{
-    Certificate, Life, LineupId, Occasion, Signed, SignedBatch, StateClaim,
+    Account, Certificate, Checkpoint, ChunkWriter, Digest, Life, LineupId, Occasion, Signed,
+    SignedBatch, StateClaim,
     wire::{Delivery, Reply, Request, RequestFrame},
 };
 use lantern_validator_rules::{Audience, Effect, Input, Machine, Time, Validator};
@@ -136,17 +137,22 @@ fn forge(
     Cluster::receipt(batch, 0, &votes)
 }
 
-/// Bug Z4804. Every key in office is honest, and Alice has signed nothing.
-#[test]
-#[should_panic(expected = "retired keys have spent Alice's money")]
-fn a_quorum_of_retired_keys_moves_no_money() {
+/// The seats of `HONEST` have new keys, which have made a checkpoint.
+fn with_three_new_keys() -> Cluster {
     let mut cluster = of_four();
     for &seat in HONEST {
         replace(&mut cluster, &[seat], ALL);
         succeeds(&mut cluster, seat);
     }
     prune(&mut cluster, ALL, 1);
+    cluster
+}
 
+/// Bug Z4804. Every key in office is honest, and Alice has signed nothing.
+#[test]
+#[should_panic(expected = "retired keys have spent Alice's money")]
+fn a_quorum_of_retired_keys_moves_no_money() {
+    let mut cluster = with_three_new_keys();
     let mut theft = cluster.founding.transfer(ALICE, 0, RIVAL, 100);
     theft.signature = Default::default();
     let batch = cluster.batch_under(Lineup::ZERO, &[theft]);
@@ -156,6 +162,92 @@ fn a_quorum_of_retired_keys_moves_no_money() {
     cluster.run(5_000);
     let balance = cluster.read(ALICE, ALL).unwrap().amount;
     assert_eq!(balance, 100, "retired keys have spent Alice's money");
+}
+
+/// A liar in office shows a checkpoint that the founders' keys of `HONEST` have signed, in which Rival has been `given` more.
+/// It has many more transfers than the true one, and serves its blobs.
+fn show_forged_checkpoint(cluster: &mut Cluster, given: u64) {
+    let network = cluster.founding.network.clone();
+    let mut rows = Vec::from_iter(cluster.validator(LIAR).accounts().copied());
+    rows.push(Account {
+        address: cluster.founding.address(RIVAL),
+        next: 1_000,
+        balance: given,
+        debited: 0,
+    });
+    rows.sort_by_key(|row| row.address);
+
+    let mut blobs = BTreeMap::new();
+    let put = &mut |name, bytes: &[u8]| drop(blobs.insert(name, bytes.to_vec()));
+    let mut writer = ChunkWriter::new(network.parameters().chunk_accounts);
+    rows.iter().for_each(|row| writer.push(row, put));
+    let claim = StateClaim {
+        time: cluster.time(LIAR).wall,
+        state: writer.finish(put),
+        lineup: LineupId::ZERO,
+    };
+    let sign = |&seat| Signed::new(&network, seat, &cluster.founding.key(seat, 0), claim);
+    let signatures = HONEST.iter().map(sign).map(|it| (it.signer, it.signature));
+    let checkpoint = Checkpoint {
+        claim,
+        signatures: signatures.collect(),
+    };
+    cluster.wrap(LIAR, |inner| {
+        Box::new(Showing {
+            inner,
+            checkpoint,
+            blobs,
+            asked: BTreeMap::new(),
+        })
+    });
+}
+
+/// A liar that shows a checkpoint of its choice.
+struct Showing {
+    inner: Box<dyn Machine>,
+    checkpoint: Checkpoint,
+    blobs: BTreeMap<Digest, Vec<u8>>,
+    /// The blob that each request asks for, by its id.
+    asked: BTreeMap<u64, Digest>,
+}
+
+impl Machine for Showing {
+    fn handle(&mut self, now: Time, input: Input) {
+        if let Input::Request(_, ask) = &input
+            && let Request::Blob(name) = ask.request
+        {
+            self.asked.insert(ask.id, name);
+        }
+        self.inner.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.inner.poll()?;
+        if let Effect::Reply(_, answer) = &mut effect {
+            let asked = self.asked.remove(&answer.id);
+            if let Some(blob) = asked.and_then(|name| self.blobs.get(&name)) {
+                answer.reply = Reply::Blob(blob.clone());
+            } else if let Reply::Page(page) = &mut answer.reply {
+                page.checkpoint = Some(self.checkpoint.clone());
+            }
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+/// Bug Z7670. One key in office lies.
+#[test]
+#[should_panic(expected = "retired keys have made money")]
+fn a_quorum_of_retired_keys_and_a_liar_make_no_money() {
+    let mut cluster = with_three_new_keys();
+    show_forged_checkpoint(&mut cluster, 1_000_000);
+    cluster.run(5_000);
+    let balance = cluster.read(RIVAL, HONEST).unwrap().amount;
+    assert_eq!(balance, 0, "retired keys have made money");
 }
 
 /// The true receipt of a slot, and a second one. The liar has put by the vote of an honest validator for the loser. Then one key
