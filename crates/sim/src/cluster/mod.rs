@@ -15,6 +15,7 @@ mod reader;
 mod restoring;
 mod rosters;
 mod script;
+mod seals;
 mod unpacking;
 mod watch;
 mod wires;
