@@ -44,6 +44,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Images](decisions/images.md) | A pause is a break, a word deletes the last row, and the stamp holds the files' identity. | Holds |
 | [Keepers and names](decisions/keepers-and-names.md) | A life has one witness or row. An upgraded seat leaves life 0 with no pause. | Holds |
 | [New keys](decisions/keys.md) | A roster gives up to `f` seats new keys, which join as new lives. | Holds |
+| [Sealing retired keys](decisions/sealing-retired-keys.md) | A seal stops theft, but one frozen account splits ledgers. No receipt holds the sender's signature. | Not shipped |
 | [Paying beside newcomers](decisions/paying-beside-newcomers.md) | A vote round leaves out validators that are still catching up. | Holds |
 | [The switch](decisions/the-switch.md) | What real processes needed to run version 2, and what their runs showed. | Holds |
 | [Lineups: the readings](decisions/lineups-readings.md) | Thirty flaws that two fresh readers found in that design. | A record |

@@ -347,7 +347,7 @@ fn records_keep_their_bytes() {
         ),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established Alone Reported Floors Life Cut Sealing);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established Alone Reported Floors Life Cut);
     pin_kinds(
         STORE,
         "records",

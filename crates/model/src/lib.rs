@@ -17,7 +17,6 @@
 //! - [`images`] has a machine that comes back from before a vote or a word, and the row or the peers that stop it.
 //! - [`snapshots`] has many machines that come back at once, and ask each other.
 //! - [`ballots`] has the choice of a roster, across lives.
-//! - [`seals`] has two designs that would take the power from retired keys.
 //! - [`shares`] has the shares of a short receipt, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //! - [`credits`] has a shop's proof that an invoice was not paid.
@@ -44,7 +43,6 @@ pub mod parts;
 pub mod payments;
 pub mod proposals;
 pub mod rosters;
-pub mod seals;
 pub mod send_log;
 pub mod shares;
 pub mod snapshots;
@@ -104,7 +102,6 @@ impl Searchable for payments::Scenario {}
 impl Searchable for proposals::Scenario {}
 impl Searchable for checkpoints::Scenario {}
 impl Searchable for rosters::Scenario {}
-impl Searchable for seals::Scenario {}
 impl Searchable for send_log::Scenario {}
 impl Searchable for shares::Scenario {}
 impl Searchable for credits::Scenario {}

@@ -69,18 +69,6 @@ impl Descriptor {
         Ok(descriptor)
     }
 
-    /// Gives it an `extension`, and signs it again.
-    pub fn extend(
-        &mut self,
-        network: &Network,
-        key: &SecretKey,
-        previous: Digest,
-        extension: String,
-    ) {
-        self.extension = extension;
-        self.signature = key.sign(Self::DOMAIN, &self.message(network, previous));
-    }
-
     fn message(&self, network: &Network, previous: Digest) -> Vec<u8> {
         let fields = (self.seat, &self.member, &self.endpoint, &self.extension);
         encode(&(network.id(), previous, fields))

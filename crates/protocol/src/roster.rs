@@ -4,10 +4,8 @@
 //! each needs a quorum's [`Ballot`]s from one checkpoint turn. `roster.rs` in `lantern-safety` says when those are signed.
 
 mod chain;
-mod seal;
 
 pub use chain::{Misfit, Rosters};
-pub use seal::Seal;
 
 use crate::{
     Digest, Invalid, LineupId, Member, Protocol, Signature, ValidatorId, crypto::tag, encode,

@@ -89,7 +89,7 @@ impl Safety {
         let can_run = |roster: &Roster| roster.protocol <= Protocol::NEWEST;
 
         let bond = next.filter(|next| next.step == Step::Back);
-        let commit = bond.filter(|bond| approved == Some(&bond.roster) && self.has_latest_list());
+        let commit = bond.filter(|bond| approved == Some(&bond.roster));
         let commit = commit.map(|bond| (&bond.roster, bond.turn, Step::Commit));
 
         let decided = next.filter(|next| next.step == Step::Commit);
@@ -100,7 +100,6 @@ impl Safety {
         let is_fit = |draft: &&Roster| self.rosters.admits(draft) && can_run(draft);
         let back = approved.filter(|_| decided.is_none());
         let back = back.filter(is_free).filter(is_fit);
-        let back = back.filter(|draft| bond.is_some() || self.may_seal(draft));
         let back = back.map(|draft| (draft, turn, Step::Back));
 
         let due = [commit, open, back].into_iter().flatten();
@@ -108,9 +107,6 @@ impl Safety {
             .map(|(roster, turn, step)| roster.ballot(turn, step))
             .find(|&ballot| self.may_sign(now, ballot))?;
 
-        if let Some(draft) = approved.filter(|it| it.id() == ballot.roster) {
-            self.keep_list_of(draft);
-        }
         // The record names the draft. So copies of this process that back rivals have different logs, and the anchor stops one.
         self.log_ballot(ballot);
         if ballot.step != Step::Open {

@@ -70,8 +70,6 @@ pub enum Input {
     /// What the clocks said at some moments, oldest first, to a thread of this process that does nothing else.
     /// So a long load, or a long wait for a core, is not taken for a pause. It must be the first input after that.
     Awake(Vec<Time>),
-    /// A step in a trial of the seal. Only the simulator sends this.
-    SealTrial(crate::SealTrial),
     /// A job ended.
     Done(Done),
     /// Time passed.

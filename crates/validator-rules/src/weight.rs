@@ -18,7 +18,6 @@ pub fn record_weight(record: &Record) -> u64 {
         Record::Proofs(proofs) => size_of_val(proofs.as_slice()),
         Record::Cursors(cursors) => cursors.len() * 100,
         Record::Roster(proved) => borsh::object_length(proved).expect("counting cannot fail"),
-        Record::Sealing(kept) => borsh::object_length(kept).expect("counting cannot fail"),
         Record::Floors(claims) => size_of_val(claims.as_slice()),
         Record::Recovery(_)
         | Record::Life(_)

@@ -412,7 +412,7 @@ impl Safety {
             .into_iter()
             .flatten()
             .min();
-        match turn.filter(|_| self.is_admitted() || self.has_latest_list()) {
+        match turn {
             Some(turn) if !self.is_admitted() => {
                 self.admit_life(now, turn);
                 return true;

@@ -52,7 +52,7 @@ impl Safety {
     }
 
     /// Whether an honest validator could hold `locks`, which are one account's, in order.
-    pub(crate) fn is_within_depth(&self, locks: &[ReportedLock]) -> bool {
+    fn is_within_depth(&self, locks: &[ReportedLock]) -> bool {
         let last = locks[locks.len() - 1].slot();
         let lane = last.lane();
         let Some(account) = self.ledger.row(&lane, Row::UNKNOWN) else {

@@ -15,7 +15,6 @@ mod reader;
 mod restoring;
 mod rosters;
 mod script;
-mod seals;
 mod unpacking;
 mod watch;
 mod wires;

@@ -124,7 +124,7 @@ fn a_retired_key_and_a_liar_stop_no_checkpoint() {
 }
 
 /// The receipt for the first transfer of `batch`, once the keys that `seats` had in its committee have added to `votes`.
-pub(super) fn forge(
+fn forge(
     cluster: &Cluster,
     batch: &SignedBatch,
     mut votes: Certificate,
@@ -166,7 +166,7 @@ fn a_quorum_of_retired_keys_moves_no_money() {
 
 /// A liar in office shows a checkpoint that the founders' keys of `HONEST` have signed, in which Rival has been `given` more.
 /// It has many more transfers than the true one, and serves its blobs.
-pub(super) fn show_forged_checkpoint(cluster: &mut Cluster, given: u64) {
+fn show_forged_checkpoint(cluster: &mut Cluster, given: u64) {
     let network = cluster.founding.network.clone();
     let mut rows = Vec::from_iter(cluster.validator(LIAR).accounts().copied());
     rows.push(Account {

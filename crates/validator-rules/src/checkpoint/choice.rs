@@ -24,17 +24,8 @@ pub(super) fn on_show<'a>(
     follower: &'a Follower,
 ) -> impl Iterator<Item = (ValidatorId, &'a Checkpoint)> + use<'a> {
     let ours = replica.snapshot_state().transfers;
-    let is_sealed = |it: &Checkpoint| {
-        replica
-            .safety()
-            .seal_over(it.claim.lineup.committee)
-            .is_some()
-    };
-    let shown = replica
-        .others()
-        .filter_map(|peer| Some((peer, follower.checkpoint_of(peer)?)));
-    Vec::from_iter(shown.filter(|(_, it)| !is_sealed(it)))
-        .into_iter()
+    (replica.others())
+        .filter_map(|peer| Some((peer, follower.checkpoint_of(peer)?)))
         .filter(move |(_, shown)| transfers(shown) > ours)
 }
 

@@ -39,7 +39,6 @@ enum InstallReason {
     PeersPruned,
     LogTooLarge,
     DiskNearlyFull,
-    SealNeedsIt,
 }
 
 impl Checkpoints {
@@ -172,11 +171,6 @@ impl Checkpoints {
 
         if is_far_behind(replica, checkpoint) {
             return Some(InstallReason::FarBehind);
-        }
-
-        let seal = replica.safety().seal_over(0);
-        if seal.is_some_and(|it| replica.snapshot_state().transfers < it.base) {
-            return Some(InstallReason::SealNeedsIt);
         }
 
         // A Byzantine peer can claim to have pruned, and installing may stop our votes for a moment. So as long as a

@@ -16,7 +16,7 @@ use lantern_protocol::{
     Certificate, CertifiedSet, Entry, EntryId, Header, ValidatorId,
     wire::{Delivery, RequestError},
 };
-use lantern_safety::{CertifiedEntry, Known, Sealed, Settled};
+use lantern_safety::{CertifiedEntry, Known, Settled};
 use std::sync::Arc;
 
 impl Replica {
@@ -81,14 +81,6 @@ impl Replica {
             return Ok(Delivery::Settled);
         }
 
-        let certified = CertifiedEntry::new(&self.network, Arc::new(entry.clone()));
-        self.safety
-            .check_seal(&certified)
-            .map_err(|why| match why {
-                Sealed::NotYet => RequestError::Busy,
-                Sealed::Unlisted => RequestError::NotKept,
-            })?;
-
         // A gateway passes on anyone's receipts, but the batches that it delivers are its own.
         let is_gateways_own = matches!((from, &entry), (Source::Gateway(_), Entry::Batch(..)));
         let is_half_full = self.indexes.parked_bytes.unasked() > self.parked_limit / 2;
@@ -151,7 +143,7 @@ impl Replica {
     fn settle(&mut self, entry: Entry, fetched_from: Option<ValidatorId>) -> bool {
         let plan = self.long_runs.plan(&entry, self.safety.wal().end());
         let mut certified = CertifiedEntry::new(&self.network, Arc::new(entry));
-        if self.feed.knows(&certified.id()) || self.safety.check_seal(&certified).is_err() {
+        if self.feed.knows(&certified.id()) {
             return false;
         }
 
