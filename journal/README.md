@@ -130,6 +130,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [What validators wait for under attack](decisions/waiting-under-attack.md) | Busy rules cause no wait for a vouch, but a long queue does. Senders at an attacker's address wait 10 s. | Holds |
 | [A feed is proved complete by its client](decisions/a-feed-is-proved-by-its-client.md) | The gateway says only that a stretch was pruned, and an SDK follows two gateways. | Holds |
 | [Why an honest owner's money can be held](decisions/held-money.md) | One proof for a key that signs twice for a slot, and what another design could still do. | Not yet checked |
+| [A paying opening](decisions/a-paying-opening.md) | It could pay held money to its payees. A receipt would then not show that its rival is unpaid. | Not yet checked |
 | [An HTTP server that strangers cannot fill](decisions/http-budgets.md) | Whoever holds the most memory or connections is evicted first. | Holds |
 | [Explaining every slow payment](decisions/explaining-slow-payments.md) | Whose vote came last, and why, with no trust in clocks. | Holds |
 | [What a gateway admits](decisions/gateway-admission.md) | The first flow control, which refused what it could not confirm in time. | Superseded |

@@ -43,7 +43,7 @@ So where `B` is a payment, the money stays held in run 0 for ever. Where `B` cal
 
 ## What this leaves
 
-**Giving way.** Where the owner can afford both rivals, or `B` only calls `A` off, another ledger could let the owner *pay* held money to `A`'s payee. The owner still never has it back, so that helps only one who still owes that sum. Today such an owner pays again, and is out of pocket by the hold. This is not proved impossible, and is not built.
+**Giving way.** Where the owner can afford both rivals, or `B` only calls `A` off, another ledger could let the owner *pay* held money to `A`'s payee. The owner still never has it back, so that helps only one who still owes that sum. Today such an owner pays again, and is out of pocket by the hold. This is not proved impossible, and is not built. [One design](a-paying-opening.md) has a model.
 
 We worked through it for F32. Validators that voted for a call-off would have to vote for the payment after all, so "cancelled" needs a second round, in which those that locked the payment vote for the call-off.
 Their first votes still exist. So a vote that is released by the owner must be of a second kind, which never adds up with a first one: otherwise `f` old votes, `f` released ones and `f` liars certify a payment that was cancelled.

@@ -9,7 +9,6 @@
 //! - [`proposals`] has the counters that may witness a read.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.
-//! - [`paying`] has an opening that would pay stuck transfers.
 //! - [`anchor`] has one validator, its copies, and the row that tells them apart.
 //! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`lineups`] has lives, floors, the three counts and new keys, among four to eight.
@@ -41,7 +40,6 @@ pub mod keepers;
 pub mod lanes;
 pub mod lineups;
 pub mod parts;
-pub mod paying;
 pub mod payments;
 pub mod proposals;
 pub mod rosters;
@@ -100,7 +98,6 @@ pub trait Searchable:
 
 impl Searchable for anchor::Scenario {}
 impl Searchable for parts::Scenario {}
-impl Searchable for paying::Scenario {}
 impl Searchable for payments::Scenario {}
 impl Searchable for proposals::Scenario {}
 impl Searchable for checkpoints::Scenario {}
