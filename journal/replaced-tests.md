@@ -2300,3 +2300,11 @@ That guard in `hostile.test.ts` now counts both kinds of read.
 ## The earliest receipt that is left
 
 "Give the earliest receipt that is left" changed the last line of `the_earliest_receipt_is_that_of_a_quorum_…`. With two of four keeping a receipt it demanded 410, which is [Z5103](bugs/Z5103-earliest-denies-a-kept-receipt.md). It now demands their receipt, 410 when none keeps one, and the receipt that only the farthest keeps.
+## The shop's last bugs
+
+In "Mend the shop's last wrong answers, stalls and pages". Nobody has judged these.
+
+- `a_small_withdrawal_does_not_hang_with_no_quorum` demands `unsigned`, where it demanded a refusal to retry. That is the fix of Z1823.
+- `a_shop_counts_a_closed_committees_receipt_…` and its twin give the forged receipt the true one's amount, and demand the same. With unequal amounts they could not see that a sum bears out either.
+- The test of the dashboard's login demands the page that was asked for in the redirect (Z5915).
+- Two expected failures, of Z7071 and Z1823, must now pass.

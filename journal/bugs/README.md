@@ -777,7 +777,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1820](Z1820-an-hsm-never-comes-back.md) | 2 | after its HSM was away, a wallet signed nothing until its restart | Fixed |
 | [Z1821](Z1821-a-proof-stops-an-account.md) | 2 | after a `cancel`, one lying gateway stopped an account | Fixed |
 | [Z1822](Z1822-a-full-disk-ruined-the-settings.md) | 2 | On a full disk, `lantern merchant key` ruined the settings | Fixed |
-| [Z1823](Z1823-a-small-withdrawal-hung.md) | 3 | With no quorum, a withdrawal of less than the reserve hung, and got 503 | Partly fixed |
+| [Z1823](Z1823-a-small-withdrawal-hung.md) | 3 | With no quorum, a withdrawal of less than the reserve hung, and got 503 | Fixed |
 | [Z1824](Z1824-a-hung-hsm-outlasts-the-timeout.md) | 3 | while its HSM hung, a command ignored its timeout | Fixed |
 | [Z1825](Z1825-a-link-in-capitals.md) | 3 | a link in capitals lost its terms | Fixed |
 | [Z1826](Z1826-more-doubtful-files.md) | 3 | more doubtful payout files were paid | Fixed |
@@ -936,7 +936,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4330](Z4330-one-unit-puts-every-deposit-in-doubt.md) | 3 | One unit that validators cannot place fails a shop's `/health` for good | Fixed |
 | [Z4331](Z4331-the-labs-senders-keep-the-old-committee.md) | 3 | After a change of keys, the lab's direct senders name the old committee | Fixed |
 | [Z4332](Z4332-a-wiped-indexer-is-slow-to-refill.md) | 3 | A wiped indexer takes two minutes to copy 135,000 transfers | Open |
-| [Z4333](Z4333-payout-requests-wait-out-lossy-links.md) | 3 | Requests for payouts went unanswered while links lost packets | Open |
+| [Z4333](Z4333-payout-requests-wait-out-lossy-links.md) | 3 | Requests for payouts went unanswered while links lost packets | Fixed |
 | [Z4308](Z4308-a-witness-knows-only-a-length.md) | 2 | A witness vouches for an old log that has grown elsewhere | Fixed |
 | [Z4720](Z4720-a-prompt-liar-keeps-proofs-long.md) | 3 | One liar that answers at once keeps the proofs of reads long | Open |
 | [Z4721](Z4721-one-order-signed-offline-twice-at-once.md) | 2 | Of two calls that signed one order offline, one could be refused | Fixed |
@@ -1030,7 +1030,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5004](Z5004-a-dead-gateway-stalls-a-beaten-run.md) | 3 | Beside a dead gateway, payouts stop for 30 s once another copy of the key takes a slot | Open |
 | [Z5006](Z5006-a-hung-gateway-costs-five-seconds.md) | 3 | One hung gateway costs each payment 4 to 6 s, if the account is on two devices | Open |
 | [Z5007](Z5007-a-dead-indexer-holds-up-a-keyring.md) | 3 | One dead indexer holds up a restored keyring for over 30 s | Fixed |
-| [Z7021](Z7021-a-failed-hsm-keeps-the-lead.md) | 2 | A shop's instance whose HSM has failed keeps the lead, so no payout goes | Open |
+| [Z7021](Z7021-a-failed-hsm-keeps-the-lead.md) | 2 | A shop's instance whose HSM has failed keeps the lead, so no payout goes | Fixed |
 | [Z7046](Z7046-an-archive-misses-receipts-in-silence.md) | 3 | An archive that has missed receipts does not say so | Open |
 | [Z7048](Z7048-two-users-cannot-share-a-vault.md) | 3 | Validators that run as different users cannot share a vault's folder, and one fills up | Open |
 | [Z7042](Z7042-one-key-for-every-bucket.md) | 3 | An indexer uses one pair of keys for every bucket, even a public one | Open |
@@ -1128,15 +1128,18 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7082](Z7082-markers-starve-each-other.md) | 2 | Processes that share a folder starve each other's markers | Fixed |
 | [Z7081](Z7081-a-refused-draft-is-signed.md) | 3 | An offline wallet signs a draft of 0.3.0 that it says it refused | Fixed |
 | [Z7083](Z7083-a-marker-is-signed-on-a-stale-read.md) | 3 | Beside a second copy, a payment with a marker can fail as if the disk were damaged | Fixed |
-| [Z5914](Z5914-search-misses-what-users-paste.md) | 3 | The dashboard's search misses a payment's id, a shortened address and a pasted receipt | Open |
-| [Z5915](Z5915-small-faults-of-the-pages.md) | 3 | The explorer counts a shop's payments to itself in its totals, and the dashboard has four smaller faults | Open |
+| [Z5914](Z5914-search-misses-what-users-paste.md) | 3 | The dashboard's search misses a payment's id, a shortened address and a pasted receipt | Fixed |
+| [Z5915](Z5915-small-faults-of-the-pages.md) | 3 | The explorer counts a shop's payments to itself in its totals, and the dashboard has four smaller faults | Fixed |
 | [Z5702](Z5702-an-old-transaction-slows-every-write.md) | 3 | Whatever keeps PostgreSQL from cleaning old rows slows each of a shop's writes | Open |
 | [Z5701](Z5701-are-the-hiccups-our-own.md) | 3 | The thread that touches memory ahead may cause a machine's hiccups | Not shown to be a bug |
 | [Z7380](Z7380-a-lone-vote-costs-31-microseconds.md) | 3 | A gateway spends half of its link threads on checking votes | Fixed |
 | [Z7381](Z7381-no-kernel-without-ifma.md) | 3 | A processor with only AVX2 leaves every signature to the slow library | Fixed |
 | [Z6010](Z6010-four-small-leads.md) | 3 | Four small leads from a review of the design | Partly fixed |
-| [Z7070](Z7070-a-restore-brings-back-a-removed-screen.md) | 2 | A restore brings back a screen that was removed, and nothing is credited or paid | Partly fixed |
-| [Z7071](Z7071-a-snapshot-changes-an-ended-statement.md) | 1 | After a snapshot of the shop's machine, an ended statement changes, with status 200 | Partly fixed |
+| [Z7070](Z7070-a-restore-brings-back-a-removed-screen.md) | 2 | A restore brings back a screen that was removed, and nothing is credited or paid | Fixed |
+| [Z7071](Z7071-a-snapshot-changes-an-ended-statement.md) | 1 | After a snapshot of the shop's machine, an ended statement changes, with status 200 | Fixed |
+| [Z7700](Z7700-a-promoted-table-notes-no-loss.md) | 1 | A promoted table that lost rows together with the books notes no loss | Fixed |
+| [Z7701](Z7701-health-blames-the-books.md) | 3 | While the treasury is `learning`, `/health` blames the books for a deposit that waits for the screen | Fixed |
+| [Z7702](Z7702-the-explorer-steals-the-focus.md) | 3 | The explorer's first screen takes the focus from the search box | Fixed |
 | [Z7072](Z7072-a-rollback-misreads-the-table.md) | 3 | Back on 0.3.0, a send log in a table is misread, and a held deposit is credited | Fixed |
 | [Z7073](Z7073-a-pruned-receipt-stops-screened-deposits.md) | 2 | With a screen, one pruned outgoing receipt stops every deposit | Fixed |
 | [Z7086](Z7086-a-crossed-out-status-is-paid.md) | 1 | A payout pays a row whose status is `❌ Approved` | Fixed |

@@ -24,3 +24,8 @@ A snapshot no longer sends a payout that was called `cancelled` ([call-offs](../
 The first is Z50's proof, with "halt" for "cancellation". The table needs no operator.
 
 [A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, refused this as a limit.
+
+## A seal on the ledger
+
+This was designed, and not built. A clean stop would note the account's next slot, and the next start would take that slot before it acknowledged anything. A disk whose noted slot is still free is then the latest, and needs no operator.
+But a start could then open no invoice, and take no halt, until a quorum had answered. That trades a stall of payouts after a reboot for a stall of sales after any restart in an outage. It also does nothing for a power cut, or for `lantern merchant halt` on a stopped service, which a snapshot would lose.

@@ -12,3 +12,6 @@ In the invoice's case, validators hold the same locks whether or not the payer h
 **Test.** `a_payout_whose_receipt_is_gone_holds_up_no_other`, in [`pruned.rs`](../../crates/merchant/tests/service/pruned.rs), is expected to fail.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the held invoice follows from J21, but it is our choice that receipts are pruned and that a read gives only sums.
+
+A later attempt found nothing that the shop can do alone. To take later payouts and sign none would pass the test, and pay nobody. To sign them when the sum matches the outbox is right unless another copy of the key sent the same amount, which is just when a request may have been paid elsewhere.
+It takes a hash of each account's transfers in the ledger, which is a new version of the rules.

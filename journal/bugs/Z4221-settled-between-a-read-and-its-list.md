@@ -16,4 +16,8 @@ Since `6b8a55a2`, `refund_late`'s check of a cancellation makes both rounds too.
 - **The later read's witnesses must have signed the list.** That is too little. The cut-off voter can be a witness, and the median then drops its figure.
 - **A quorum must each have listed, and later shown nothing lacking.** That is safe. But gateways give only the first quorum's answers to a read, so one quick liar could keep every invoice from expiring. It needs reads that give every validator's answer.
 
+A later attempt looked for a cure in the shop alone, and found none. Its two histories give the shop the same signed answers, if it goes by the median: in one the third witness has settled the payment, and in the other it lies about its sum.
+So whatever holds the invoice in the first lets one liar hold it in the second, for as long as gateways put that liar among the first quorum. Validators' places do not help, since they are given only for slots that the shop can name.
+The cure must be in the protocol: a list could end in a barrier that the next read must follow.
+
 **Test.** `a_payment_that_settles_between_a_read_and_its_list_is_not_passed_over`, in [`proofs.rs`](../../crates/merchant/tests/service/proofs.rs). The next two are for what is left, which is expected to fail, and for a cancellation.

@@ -82,11 +82,15 @@ A second reader, which is a model, [accepted this proof for a part](../runs/chec
 ## What is left
 
 With [call-offs](../decisions/call-offs.md), the service gives up the first premise of that proof: it holds a payout at once, and says `cancelled` only once the ledger has that. `a_cancellation_holds_though_a_trusted_disk_goes_back` was expected to fail, and now passes.
-Every record must go back, and then the second or third of these must happen too. Neither has a test.
+Every record must go back, and then the second or third of these must happen too.
 
 1. **The call-off's receipt is gone, and an operator writes it off.** This is mended since `6b8a55a2`. A call-off is also a payment to the account. If the books have that, they learn from it what was cancelled, and send another.
    If they may lack any payment, every payout needs approval until the write-off's line is closed. We first asked for approval after every write-off, and six tests showed that this stops payouts which nothing can have cancelled.
    Its test is the last in `pruned.rs`. It costs a write-off one more read, and one pass over the payments.
 2. **The snapshot has the service's memory, and it signs on a read from before the call-off.** It must be given that read again, by a gateway that kept it, or have had it in hand. Its run then begins at a slot that is taken, but goes on beyond that.
-   The call-off queues behind all older payouts, so the same read with the same requests gives no run that reaches further. But requests or approvals that come after the restore can lengthen it. To fill all 4,096 slots that a run can have would close this, for 4,096 transfers at each cancellation. To drop reads when the clock jumps would not, since a resumed machine's clock may be set only later.
+   The call-off queues behind all older payouts, so the same read with the same requests gives no run that reaches further. Requests or approvals that came after the restore could lengthen it. To fill all 4,096 slots that a run can have would close this, for 4,096 transfers at each cancellation. To drop reads when the clock jumps would not, since a resumed machine's clock may be set only later.
+   **A run now holds only payouts that were due before its read began** (`books/due.rs`), so nothing can be put in front of a cancelled one. A bound on the run's length was not enough, since a payout that lacks funds counts towards it, and takes no slot.
+   That costs a query for the ids of up to 4,096 payouts before each read, and a payout that comes during a read waits for the next. `a_replayed_read_sends_no_payout_that_was_cancelled`, in [`call_offs.rs`](../../crates/merchant/tests/service/call_offs.rs), tests it.
+   **What is left:** two payouts of the replayed run were both cancelled, the later one first, and a gateway let only its call-off through. That takes the earlier one's slot, and leaves its own free. The test after that one shows it, and is expected to fail.
+   A fresh read after the run is stored would close this, but the run can then no longer be taken back. One before it is stored can be replayed like the first. Call-offs that keep their payouts' order might, and were not built.
 3. **Release 0.2.0 cancelled it,** and so sent no call-off.

@@ -16,3 +16,6 @@ Noting one only while the clocks agree was weighed, and would stop deposits unde
 **What it cost.** One more commit at each check-in, and at each read while the treasury is `learning`. A deposit that was made while the clock was still ahead waits for an indexer or a write-off, like any from before the sighting.
 
 **Tested by** `a_clock_that_was_ahead_holds_up_no_deposit_once_it_is_mended`, in [`deposit_states.rs`](../../crates/merchant/tests/service/deposit_states.rs).
+
+**A gateway that lies.** A model that read the code feared that one which alone gives the time could set a sighting years ahead. It can, but only until an honest gateway answers, whose reading lowers it. `no_gateway_holds_up_deposits_for_years` passed with no change.
+To keep an earlier reading that still agrees with our clock was weighed. A machine that was paused has just such a reading, and a slow clock.

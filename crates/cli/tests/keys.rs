@@ -243,17 +243,21 @@ fn no_key_is_changed_while_the_others_could_not_pay_without_it() {
 #[tokio::test]
 async fn a_shop_counts_a_closed_committees_receipt_for_a_new_invoice_only_once_a_read_bears_it_out()
 {
-    check_closed_committees_receipts("invoices", |amount| json!({ "amount": amount })).await;
+    check_closed_committees_receipts("invoices", |_| json!({ "amount": "500" })).await;
 }
 
 #[tokio::test]
 async fn it_does_the_same_for_a_deposit_link() {
-    check_closed_committees_receipts("deposit-links", |name| json!({ "customer": name })).await;
+    check_closed_committees_receipts(
+        "deposit-links",
+        |slot| json!({ "customer": slot.to_string() }),
+    )
+    .await;
 }
 
 /// The founders' keys sign two receipts after the change: one for a slot that another transfer has, and one that settles.
-/// Each pays a new record of `kind`, whose `request` is made from its amount.
-async fn check_closed_committees_receipts(kind: &str, request: fn(String) -> Value) {
+/// Each pays the same amount to a new record of `kind`, whose `request` is made from its slot.
+async fn check_closed_committees_receipts(kind: &str, request: fn(u64) -> Value) {
     let net = Net::start("--gateways 1");
     let (listen, bob) = (reserve_address(), net.address("bob"));
     change_key(&net, 1, 3, "", [0, 1, 2]);
@@ -289,15 +293,15 @@ async fn check_closed_committees_receipts(kind: &str, request: fn(String) -> Val
         assert!(Instant::now() < until, "the books are never compared");
         sleep(Duration::from_millis(200)).await;
     }
-    let mut ids = Vec::new();
-    for (sequence, amount) in [(0, 900), (1, 500)] {
-        let invoice = call(kind, Some(request(amount.to_string()))).await;
+    let (mut ids, mut receipts) = (Vec::new(), Vec::new());
+    for sequence in [0, 1] {
+        let invoice = call(kind, Some(request(sequence))).await;
         let id = invoice["id"].as_str().unwrap();
         let transfer = Transfer {
             sender: alice,
             sequence,
             recipient: bob,
-            amount,
+            amount: 500,
             reference: id.parse().unwrap(),
         };
         let issued = invoice["created_at"].as_u64().unwrap();
@@ -313,9 +317,12 @@ async fn check_closed_committees_receipts(kind: &str, request: fn(String) -> Val
             inclusion: InclusionBuilder::new(&batch).inclusion(0),
             certificate: Certificate { header, votes },
         };
+        receipts.push(receipt);
+        ids.push(invoice["id"].clone());
+    }
+    for receipt in receipts {
         let answer = call("receipts", Some(json!(receipt))).await;
         assert_eq!(answer["code"], "catching_up", "{answer}");
-        ids.push(invoice["id"].clone());
     }
 
     let until = Instant::now() + PATIENCE;

@@ -13,7 +13,7 @@ export async function openOffice(t, { hasCold = false, screen } = {}) {
   // Hooks run in the order of their making, and the service must have stopped before the demo's folder is removed.
   let stopService;
   t.after(() => stopService?.());
-  const { folder: cwd } = await startDemo(t);
+  const { folder: cwd, explorer } = await startDemo(t);
   const lantern = (...words) => JSON.parse(execFileSync(process.env.LANTERN, [...words, "--json"], { cwd }));
   const alice = ["--wallet", "localnet/wallets/alice"];
   const { address } = lantern("address", ...alice);
@@ -39,5 +39,5 @@ export async function openOffice(t, { hasCold = false, screen } = {}) {
     assert.ok(response.ok, path);
     return response.json();
   }
-  return { lantern, alice, address, url, owner, till, manager, api };
+  return { lantern, alice, address, url, owner, till, manager, api, explorer };
 }

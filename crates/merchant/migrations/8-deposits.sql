@@ -16,6 +16,7 @@ UPDATE payouts SET screening = 'refused' WHERE confirmed_at IS NULL AND problem 
 
 ALTER TABLE payouts ADD COLUMN earlier_lines TEXT NOT NULL DEFAULT '[]';
 ALTER TABLE payouts ADD COLUMN corrected_at BIGINT;
+ALTER TABLE payouts ADD COLUMN unopened_since BIGINT;
 -- Each verdict looks for forgotten refunds, and must not read every payout to that sender.
 CREATE INDEX discovered_by_recipient ON payouts (recipient) WHERE kind = 'discovered';
 CREATE INDEX corrected_payouts ON payouts (id) WHERE corrected_at IS NOT NULL;

@@ -10,6 +10,9 @@ use tokio::time::{sleep, timeout};
 /// How long a till waits for a delivery. One takes a round trip if the network is there.
 const AT_ONCE: Duration = Duration::from_secs(2);
 
+/// How long validators have to shorten a receipt. They never do a forged one, and later receipts wait behind it.
+const SHORTENING: Duration = Duration::from_secs(5);
+
 /// The pause between rounds of later deliveries.
 const INTERVAL: Duration = Duration::from_secs(2);
 
@@ -67,6 +70,14 @@ impl Merchant {
         let Some(rest) = lack.checked_sub(receipt.transfer().amount.into()) else {
             return Ok(false);
         };
+        // A sum does not say which transfer was paid. Validators shorten only the one that settled the slot.
+        if (self.client.clone().with_timeout(SHORTENING))
+            .shorten(receipt, None)
+            .await
+            .is_err()
+        {
+            return Ok(false);
+        }
         *lack = rest;
         self.books.bear_out(receipt.transfer()).await?;
         self.count_receipt(receipt).await

@@ -88,6 +88,7 @@ pub struct Merchant {
     client: Latest<Client>,
     indexers: Latest<Vec<Indexer>>,
     wallet: Option<Wallet>,
+    unsigned: treasury::Unsigned,
     courier: Latest<Option<Courier>>,
     /// Told when those have been replaced.
     reloads: watch::Sender<()>,
@@ -165,6 +166,7 @@ impl Merchant {
             config: Latest::new(config),
             client: Latest::new(client),
             wallet,
+            unsigned: Default::default(),
             courier: Latest::new(courier),
             reloads: watch::Sender::new(()),
             screen,
@@ -213,6 +215,7 @@ impl Merchant {
         tasks.spawn(keep("survey", self.clone(), treasury::survey));
         tasks.spawn(keep("closed lanes", self.clone(), treasury::tend));
         tasks.spawn(keep("written off", self.clone(), treasury::search_again));
+        tasks.spawn(keep("signer", self.clone(), treasury::probe_signer));
         tasks.spawn(keep("heartbeat", self.clone(), treasury::heartbeat));
         let watch = |merchant: Arc<Self>| async move { merchant.books.watch().await };
         tasks.spawn(keep("watch", self.clone(), watch));

@@ -102,6 +102,8 @@ pub struct Payout {
     pub problem: Option<String>,
     /// How it stands with the screen, if it has been put to one.
     pub screening: Option<Screening>,
+    /// Set while no quorum has shown its recipient's account open, if it is too little to open one: the time of its request.
+    pub unopened_since: Option<u64>,
     /// Who is paid.
     pub recipient: Address,
     /// How much.
@@ -169,6 +171,7 @@ impl Payout {
             status: PayoutStatus::Unsigned,
             problem: None,
             screening: None,
+            unopened_since: None,
             recipient,
             amount,
             reference: id,

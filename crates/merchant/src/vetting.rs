@@ -4,12 +4,13 @@
 
 use crate::{
     Error, Merchant, Payout,
-    books::{UNVETTED, UNVETTED_PAGE, lane_of},
+    books::{Recipient, UNVETTED, UNVETTED_PAGE, lane_of},
+    now,
     records::check_text,
 };
 use futures_util::{StreamExt as _, stream};
 use lantern_client::names_nothing;
-use lantern_protocol::{Address, Reference};
+use lantern_protocol::Address;
 use std::{
     collections::{HashMap, HashSet},
     fmt::Display,
@@ -21,7 +22,7 @@ use std::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-/// How long a request waits to learn whether its recipient is frozen. A first read of such an account takes a second.
+/// How long a request waits, in all, to learn whether its recipient is frozen. A first read of such an account takes a second.
 const FREEZE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How many of a batch's recipients are read at once, if each must be read alone. The rest wait here, where their time does not run.
@@ -29,13 +30,6 @@ pub const READS_AT_ONCE: usize = 128;
 
 /// The pause between looks for payouts whose recipients are yet to be read.
 const INTERVAL: Duration = Duration::from_millis(500);
-
-/// What is known of a recipient, from reads that began after the request came.
-struct Recipient {
-    warning: Option<&'static str>,
-    /// It was read for that, and has never been paid.
-    is_unopened: bool,
-}
 
 impl Merchant {
     /// Gives each of `requests` as the books should take it, or why they should not. Each recipient is read once.
@@ -69,22 +63,24 @@ impl Merchant {
         }
 
         let recipients = self.read_recipients(wanted).await;
-        let judge = |request: Payout| {
-            let warning = match recipients.get(&request.recipient) {
+        let judge = |mut request: Payout| {
+            let Recipient { warning, is_open } = match recipients.get(&request.recipient) {
                 // This counts only if the books forget it before it is written.
-                _ if repeats.contains(&request.id) => {
-                    Some("the books forgot it while it was repeated")
-                }
+                _ if repeats.contains(&request.id) => Recipient {
+                    warning: Some("the books forgot it while it was repeated"),
+                    is_open: None,
+                },
                 None => return Err(Error::RecipientUnread),
-                // An account that has been opened stays open, so this need not be checked again at signing.
-                Some(recipient) if recipient.is_unopened && request.amount < reserve => {
-                    let reserve = self.money(reserve.into());
-                    return Err(invalid(format!(
-                        "the recipient is a new account, which takes {reserve} to open"
-                    )));
-                }
-                Some(recipient) => recipient.warning,
+                Some(&recipient) => recipient,
             };
+            // An account that has been opened stays open, so this need not be checked again at signing.
+            if request.amount < reserve && is_open == Some(false) {
+                let reserve = self.money(reserve.into());
+                return Err(invalid(format!(
+                    "the recipient is a new account, which takes {reserve} to open"
+                )));
+            }
+            request.unopened_since = (request.amount < reserve && is_open.is_none()).then(now);
             Ok(request.warned(warning))
         };
         Ok(checked.into_iter().map(|it| it.and_then(judge)).collect())
@@ -96,6 +92,7 @@ impl Merchant {
         &self,
         mut wanted: HashMap<Address, bool>,
     ) -> HashMap<Address, Recipient> {
+        let began = Instant::now();
         let accounts = wanted.keys().copied().collect();
         let shared = self
             .shared_reads
@@ -109,28 +106,37 @@ impl Merchant {
                     address,
                     Recipient {
                         warning: None,
-                        is_unopened: it.credited == 0,
+                        is_open: Some(it.credited > 0),
                     },
                 )
             }));
             decided.is_none()
         });
-        recipients.extend(self.read_each(wanted).await);
+        // A caller who gives up leaves nothing behind, so no later try would get further.
+        let time = match wanted.len() <= READS_AT_ONCE {
+            true => FREEZE_TIMEOUT.saturating_sub(began.elapsed()),
+            false => FREEZE_TIMEOUT,
+        };
+        recipients.extend(self.read_each(wanted, time).await);
         recipients
     }
 
-    /// The same, with reads for each. Once one has used up its time, no more are
+    /// The same, with reads for each. Once one has used up its `time`, no more are
     /// begun. Those are left out, so that a silent network neither holds a batch for minutes nor lets it pass unasked.
-    async fn read_each(&self, wanted: HashMap<Address, bool>) -> HashMap<Address, Recipient> {
+    async fn read_each(
+        &self,
+        wanted: HashMap<Address, bool>,
+        time: Duration,
+    ) -> HashMap<Address, Recipient> {
         let is_silent = &AtomicBool::new(false);
         let read = |(address, must_be_open): (Address, bool)| async move {
             if is_silent.load(Relaxed) {
                 return None;
             }
             let began = Instant::now();
-            let recipient = self.read_recipient(address, must_be_open).await;
+            let recipient = self.read_recipient(address, must_be_open, time).await;
             is_silent.fetch_or(began.elapsed() >= FREEZE_TIMEOUT, Relaxed);
-            Some((address, recipient?))
+            Some((address, recipient))
         };
         let reads = stream::iter(wanted)
             .map(read)
@@ -138,32 +144,28 @@ impl Merchant {
         reads.filter_map(std::future::ready).collect().await
     }
 
-    async fn read_recipient(&self, address: Address, must_be_open: bool) -> Option<Recipient> {
-        Some(Recipient {
-            is_unopened: must_be_open && self.is_unopened(address).await?,
-            warning: self.warning_about(address).await,
-        })
-    }
-
-    /// A slow account may take as long as any read. But it gives up once the service's own reads go unanswered too.
-    async fn is_unopened(&self, address: Address) -> Option<bool> {
-        let is_silent = |since: Instant| since.elapsed() >= FREEZE_TIMEOUT;
-        let outage = async {
-            sleep(FREEZE_TIMEOUT).await;
-            while !self.unanswered_since.borrow().is_some_and(is_silent) {
-                sleep(INTERVAL).await;
-            }
+    /// What a quorum says of `address` within `time`.
+    async fn read_recipient(
+        &self,
+        address: Address,
+        must_be_open: bool,
+        time: Duration,
+    ) -> Recipient {
+        let is_open = async {
+            let read = must_be_open.then(|| timeout(time, self.client.read(address)))?;
+            Some(read.await.ok()?.ok()?.counters.credited > 0)
         };
-        tokio::select! {
-            read = self.client.read(address) => Some(read.ok()?.counters.credited == 0),
-            () = outage => None,
+        let (warning, is_open) = tokio::join!(timeout(time, self.await_warning(address)), is_open);
+        Recipient {
+            warning: warning.unwrap_or(Some(UNVETTED)),
+            is_open,
         }
     }
 
     /// Why a payout to `recipient` must wait. A request is still taken while no quorum answers.
     pub(crate) async fn warning_about(&self, recipient: Address) -> Option<&'static str> {
-        let warning = timeout(FREEZE_TIMEOUT, self.await_warning(recipient)).await;
-        warning.unwrap_or(Some(UNVETTED))
+        let recipient = self.read_recipient(recipient, false, FREEZE_TIMEOUT);
+        recipient.await.warning
     }
 
     /// The same, for as long as a read may take.
@@ -236,11 +238,13 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
 
         let mut waiting: HashMap<_, Vec<_>> = HashMap::new();
         for payout in page {
-            waiting.entry(payout.recipient).or_default().push(payout.id);
+            waiting.entry(payout.recipient).or_default().push(payout);
         }
-        let ask = |(recipient, ids): (Address, Vec<Reference>)| async move {
-            let warning = merchant.await_warning(recipient).await;
-            Vec::from_iter(ids.into_iter().map(|id| (id, warning)))
+        let ask = |(address, payouts): (Address, Vec<Payout>)| async move {
+            let must_be_open = payouts.iter().any(|it| it.unopened_since.is_some());
+            let recipient = merchant.read_recipient(address, must_be_open, Duration::MAX);
+            let recipient = recipient.await;
+            Vec::from_iter(payouts.iter().map(|it| (it.id, recipient)))
         };
         let reads = stream::iter(waiting)
             .map(ask)

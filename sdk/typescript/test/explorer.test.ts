@@ -212,3 +212,62 @@ test("T17: Back returns to the reader's place", async (t) => {
   await last.waitFor();
   await page.waitForFunction(() => scrollY > 1000, null, { timeout: 90_000 });
 });
+
+test("Z5915: an account's payments to itself are in neither total", async (t) => {
+  const own = { ...transfer, sender: carol.address, amount: "1" };
+  const text = await read(t, `account/${carol.address}`, null, [own, transfer]);
+  assert.match(text, /Balance\s+99\.00\s+Received\s+99\.00\s+Sent\s+0\.00/);
+});
+
+test("Z5915: Show more keeps the focus, and is not offered for a search that is refused", async (t) => {
+  const page = await open(t, `account/${carol.address}`, null, []);
+  await page.route("**/v1/transfers?*", (route) => {
+    const asked = new URL(route.request().url()).searchParams;
+    const json = { code: "invalid", detail: "since is after until", retry: false };
+    if (asked.has("since")) return route.fulfill({ status: 400, json });
+    const sequence = Number(asked.get("cursor")) + 1;
+    const paid = { ...transfer, sequence, amount: `${sequence}00` };
+    const transfers = [{ id: transferId(paid), transfer: paid, issued: 0 }];
+    return route.fulfill({ json: { transfers, cursor: `${sequence}`, more: sequence < 3 } });
+  });
+  await page.reload();
+  const more = page.getByRole("button", { name: "Show more" });
+  await more.focus();
+  for (const [amount, focused] of [
+    ["2.00", /^Show more$/],
+    ["3.00", /^↓.*3\.00/],
+  ] as const) {
+    await page.keyboard.press("Enter");
+    await page.locator(".sum", { hasText: amount }).waitFor();
+    assert.match(await page.evaluate(() => document.activeElement!.textContent!), focused);
+  }
+
+  await page.getByLabel("From").fill("2027-01-01");
+  await page.getByText("refused this search").waitFor();
+  assert.equal(await more.count(), 0);
+});
+
+test("Z7702: a screen that comes while someone types leaves the focus in the search box", async (t) => {
+  const page = await open(t, `account/${carol.address}`, null, [transfer]);
+  const box = page.getByRole("searchbox");
+  const starts = [
+    () => page.reload(),
+    async () => {
+      await box.fill(alice.address);
+      await box.press("Enter");
+    },
+  ];
+  for (const [index, start] of starts.entries()) {
+    let release = () => {};
+    const released = new Promise<void>((resolve) => {
+      release = resolve;
+    });
+    await page.route("**/opening", (route) => released.then(() => route.continue()), { times: 1 });
+    await Promise.all([page.waitForRequest("**/opening"), start()]);
+    await box.fill("lp1");
+    release();
+    await page.locator(".purse", { hasText: [carol, alice][index]!.address }).waitFor();
+    await page.keyboard.type("more");
+    assert.equal(await box.inputValue(), "lp1more");
+  }
+});

@@ -225,6 +225,13 @@ impl Write<'_> {
         Ok(sql::put(&mut self.db, &rows).await?)
     }
 
+    /// Has every other instance check in.
+    pub(super) async fn await_others(&mut self) -> Result<(), Error> {
+        let mut others = self.instances.clone();
+        others.retain(|row| Some(&row.id) != self.books.instance.as_ref());
+        self.await_all(others).await
+    }
+
     /// Awaits each instance that may have done something unseen, and makes this one known to the logs at hand.
     pub(super) async fn come_back(mut self) -> Result<(), Error> {
         let books = self.books;
@@ -303,13 +310,11 @@ impl Write<'_> {
 
     /// Ends this instance's absence, and awaits every other.
     pub(super) async fn end_absence(mut self) -> Result<(), Error> {
-        let mut others = self.instances.clone();
         if let Some(own) = &mut self.turn.log {
             own.set_returned(true).await?;
-            others.retain(|row| row.id != own.instance());
             sql::delete::<HistoryCursor>(&mut self.db, &[absence_of(own.instance())]).await?;
         }
-        self.await_all(others).await?;
+        self.await_others().await?;
         self.commit().await
     }
 

@@ -3,7 +3,8 @@
 //! Keys that have been retired may fall into any hands, and one of them beside `f` liars can complete a receipt for the loser of
 //! a slot. An invoice that was made after the shop had learnt of the change is hardly ever paid under the old keys. Nor is an
 //! older one, or a customer's deposit, once a read since the change has shown the books to lack nothing. So **such a
-//! receipt is set aside, until a read shows that the account was paid so much more than the books hold** (`../handed_in.rs`).
+//! receipt is set aside, until a read shows that the account was paid so much more than the books hold, and a quorum says that
+//! this transfer settled its slot** (`../handed_in.rs`).
 
 use super::{Books, Write, lane_notes::note, payments::Tally};
 use crate::Error;

@@ -153,6 +153,10 @@ impl<'a> Write<'a> {
             return Ok(Some(Lag::Entries));
         }
         let is_noted = self.place.timeline.as_ref() == Some(&timeline);
+        if is_noted {
+            let mut memory = self.books.memory();
+            memory.followed_after = Some(memory.lapses);
+        }
         Ok((!is_noted).then_some(Lag::Timeline(timeline)))
     }
 

@@ -4,7 +4,7 @@
 //! The clock may have gone back with the books, or be ahead. So **a gap is *open*, with no end, until the network has confirmed
 //! the time.**
 
-use super::{Books, Write, lane_notes::note, losses::Loss, sql};
+use super::{Books, Write, lane_notes::note, losses::Loss, reboots::Reboot, sql};
 use crate::{Error, now, records::HistoryCursor};
 use lantern_protocol::Millis;
 use sqlx::AnyConnection;
@@ -15,6 +15,9 @@ const END: &str = "gap since ";
 
 /// A gap is open while this mark of its is the higher. So marks that only rise can open and end it many times.
 const OPEN: &str = "open gap since ";
+
+/// A gap is none while this mark of its is as high as its end (`reboots.rs`).
+const LIFTED: &str = "lifted gap since ";
 
 fn mark(kind: &str, since: Millis) -> String {
     format!("{kind}{since:020}")
@@ -52,7 +55,9 @@ async fn kept(db: &mut AnyConnection) -> Result<Vec<Gap>, Error> {
         since,
         until: (open.get(&since) <= Some(&until)).then_some(until),
     };
-    Ok(ends.into_iter().map(gap).collect())
+    let lifted = marks(db, LIFTED).await?;
+    let stands = |gap: &Gap| gap.is_open() || lifted.get(&gap.since) < gap.until.as_ref();
+    Ok(ends.into_iter().map(gap).filter(stands).collect())
 }
 
 impl Books {
@@ -66,9 +71,15 @@ impl Books {
     /// Refuses a period with these `ends`, if one is in a gap, or may be.
     pub async fn check_remembered(&self, ends: &[Millis]) -> Result<(), Error> {
         self.end_gaps().await?;
+        // First, since it ends when its gap is lifted.
+        let reboot = Reboot::read(&mut *self.readers.acquire().await?).await?;
         for gap in self.gaps().await? {
+            let may_be_lifted = reboot.as_ref().is_some_and(|it| it.since == gap.since);
             match (ends.iter().filter(|&&end| gap.since < end).min(), gap.until) {
                 (Some(_), None) => return Err(Error::CatchingUp),
+                (Some(&end), Some(until)) if end <= until && may_be_lifted => {
+                    return Err(Error::CatchingUp);
+                }
                 (Some(&end), Some(until)) if end <= until => {
                     return Err(Error::PeriodForgotten(gap.since, until));
                 }
@@ -104,14 +115,30 @@ impl Write<'_> {
     /// Keeps `gap` for good.
     pub(super) async fn note_gap(&mut self, gap: Gap) -> Result<(), Error> {
         let end = mark(END, gap.since);
-        // A mark of zero is not kept.
-        let until = gap.until.unwrap_or(gap.since).max(1);
+        Reboot::forget(&mut self.db).await?;
+        let lifted: Millis = note(&mut self.db, &mark(LIFTED, gap.since)).await?;
+        let until = gap.until.unwrap_or(gap.since).max(lifted + 1);
         self.raise(&end, until.into()).await?;
         if gap.is_open() {
             let until: u128 = note(&mut self.db, &end).await?;
             self.raise(&mark(OPEN, gap.since), until + 1).await?;
         }
         Ok(())
+    }
+
+    pub(super) async fn has_gap_since(&mut self, since: Millis) -> Result<bool, Error> {
+        Ok((kept(&mut self.db).await?.iter()).any(|gap| gap.since == since))
+    }
+
+    /// Lifts the gap that began at `since`, unless it is open. Says whether it did.
+    pub(super) async fn lift_gap(&mut self, since: Millis) -> Result<bool, Error> {
+        let gaps = kept(&mut self.db).await?;
+        let Some(until) = (gaps.iter().find(|gap| gap.since == since)).and_then(|gap| gap.until)
+        else {
+            return Ok(false);
+        };
+        self.raise(&mark(LIFTED, since), until.into()).await?;
+        Ok(true)
     }
 
     /// Notes that the books may lack whatever was recorded since they were last whole.

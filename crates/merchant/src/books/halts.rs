@@ -58,9 +58,7 @@ impl Books {
             store(&mut write.inner.db, &mark.name(), &true).await?;
             store(&mut write.inner.db, COMMANDED, &true).await?;
         } else {
-            write.inner.note_loss(true, false).await?;
-            write.inner.note_gap_until_now().await?;
-            write.inner.begin_era().await?;
+            write.inner.note_unseen_restore().await?;
         }
         write.commit_anyway().await
     }

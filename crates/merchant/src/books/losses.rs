@@ -175,6 +175,13 @@ impl Write<'_> {
         loss.store(&mut self.db).await
     }
 
+    /// Notes that the table may have gone back together with the books, which nothing can show.
+    pub(super) async fn note_unseen_restore(&mut self) -> Result<(), Error> {
+        self.note_loss(true, false).await?;
+        self.note_gap_until_now().await?;
+        self.begin_era().await
+    }
+
     /// Notes the first `time` since the loss that the network has confirmed.
     pub(super) async fn date_loss(&mut self, time: Millis) -> Result<(), Error> {
         let Some(mut loss) = Loss::read(&mut self.db).await? else {

@@ -31,6 +31,8 @@ pub(super) struct Memory {
     pub is_lapse_hidden: bool,
     /// What `lapses` was at the last check-in.
     pub checked_in_after: Option<u64>,
+    /// What it was when they last held all of the send log's table, on the timeline that it has noted.
+    pub followed_after: Option<u64>,
     /// Whether they have ever said that there is a screen.
     pub has_seen_screen: bool,
     /// How many times this process has checked in.
@@ -114,6 +116,9 @@ impl Books {
     ) -> Result<(), Error> {
         let mut write = self.write_payouts().await?;
         write.note_settled_below(certified_below).await?;
+        if check_ins == self.check_ins() {
+            write.inner.survey_reboot(certified_below).await?;
+        }
         write.adopt(locked).await?;
         write.commit_anyway().await?;
         self.memory().surveyed_after = check_ins;

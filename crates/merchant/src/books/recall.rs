@@ -52,7 +52,7 @@ impl Books {
         let has_started = self.check_ins() == 0;
         let mut doubt = None;
         let (mut is_loss_new, mut is_loss_certain) = (false, false);
-        let (mut mended, mut is_restored) = (None, false);
+        let (mut mended, mut is_restored, mut is_rebooted) = (None, false, false);
         for (log, held) in &logs {
             let has_shrunk = log.has_shrunk().await?;
             let is_mended = has_started && log.is_mended && *held <= log.first_end;
@@ -66,6 +66,7 @@ impl Books {
                 .filter(|_| has_started && !is_mended);
             // Resuming is the only way on after a restore, so it cannot say that there was none.
             is_restored |= at_start.is_some() && (log.is_copy || is_marked);
+            is_rebooted |= at_start == Some(REBOOTED);
             if !log.has_key() {
                 continue;
             }
@@ -105,6 +106,8 @@ impl Books {
         }
         if is_restored {
             write.inner.note_gap_until_now().await?;
+        } else if is_rebooted {
+            write.inner.note_reboot(doubt.is_some()).await?;
         }
         // Resuming after a mere reboot must not also end a halt that the operator has not seen the reason for.
         let halt = halt.or(write.treasury.halted.clone());
@@ -114,7 +117,7 @@ impl Books {
         }
         write.heed_marks().await?;
         // Its cause is about to be wiped out, so only the log can bring this halt through another restore.
-        write.inner.is_logged = doubt.or(mended).is_some() || is_restored;
+        write.inner.is_logged = doubt.or(mended).is_some() || is_restored || is_rebooted;
         write.note_check_in(&logs).await?;
         write.inner.begin_era().await?;
 

@@ -363,6 +363,9 @@ impl Books {
             write.date_old_payments().await?;
         }
 
+        if is_valid {
+            write.judge_reboot(comparison).await?;
+        }
         write.note_whole(comparison.began).await?;
         let totals = &mut write.totals;
         let is_news = comparison.missing() > totals.missing;

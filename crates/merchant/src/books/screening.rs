@@ -147,6 +147,11 @@ impl Write<'_> {
         if never_was || self.books.instance.is_none() {
             return Ok(());
         }
+        // An instance that has not seen the screen would let deposits past it after a restore. A table brings it back at once.
+        let is_new = self.books.config.screen.is_some() && self.totals.screened_since.is_none();
+        if is_new && self.books.watcher.is_some() {
+            self.await_others().await?;
+        }
         let last: u64 = note(&mut self.db, SCREEN).await?;
         let mark = self.now.max(last / 2 + 1) * 2 + u64::from(self.books.config.screen.is_some());
         self.raise(SCREEN, mark.into()).await

@@ -29,7 +29,7 @@ pub const ID_START: usize = 10;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Filter {
-    /// An id or an address. If it names no record, words in any case from a description, an order, a customer's name or
+    /// An id or an address, whole or shortened, or a receipt. If it names no record, words in any case from a description, an order, a customer's name or
     /// metadata. Payments and refunds are found only by their whole order.
     /// A search for words reads records until the page is full, so in a large table prefer the exact filters.
     pub q: Option<String>,
@@ -154,7 +154,7 @@ impl Listed for Payment {
         "(invoice IS NULL AND reference IN {})",
     ];
     const TEXTS: &[&str] = &["depositor"];
-    const IDS: &[&str] = &["id", "reference"];
+    const IDS: &[&str] = &["id", "reference", "sender"];
 
     async fn concern(&self, books: &Books) -> Result<Option<Concern>, Error> {
         books.payment_concern(self).await
@@ -217,6 +217,12 @@ fn as_id(text: &str) -> Option<String> {
         .filter(|_| text.matches('-').count() == 1)
         .map(Payment::id_of)
         .or(is_id.then_some(text))
+}
+
+/// The two ends of an id or an address whose middle is left out, as pages show them.
+fn as_shortened(word: &str) -> Option<(&str, &str)> {
+    let (start, end) = word.split_once('…').or(word.split_once("..."))?;
+    (start.len().min(end.len()) >= 4).then_some((start, end))
 }
 
 impl Filter {
@@ -373,7 +379,12 @@ impl Conditions {
                 )
             };
             let ids = R::IDS.iter().filter(|_| word.len() >= ID_START);
-            let ways = Vec::from_iter(R::TEXTS.iter().chain(ids).map(contains));
+            let mut ways = Vec::from_iter(R::TEXTS.iter().chain(ids).map(contains));
+            if let Some((start, end)) = as_shortened(word) {
+                let pattern = self.bind(matcher.with_ends(start, end));
+                let has_ends = |column| format!("{column} {} {pattern}", matcher.operator());
+                ways.extend(R::IDS.iter().map(has_ends));
+            }
             terms.push(format!("({})", ways.join(" OR ")));
         }
         let mut ways = vec![terms.join(" AND ")];
@@ -392,6 +403,8 @@ impl Books {
         text: &str,
         conditions: &mut Conditions,
     ) -> Result<(), Error> {
+        let pasted = self.id_for_pasted(text).await?;
+        let text = pasted.as_deref().unwrap_or(text);
         check_text(&text.replace(char::is_control, " "))?;
         if let Some(id) = as_id(text) {
             let mut named = Conditions::default();

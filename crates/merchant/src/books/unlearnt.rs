@@ -4,13 +4,15 @@
 //! was, and a receipt that nobody has kept holds up no later deposit.
 
 use super::{
-    Write,
+    Books, Write,
     lane_notes::{note, store},
     payout_write::PayoutWrite,
     sql,
+    standing::Standing,
 };
 use crate::{Error, Payout, records::Treasury};
 use lantern_protocol::Millis;
+use sqlx::AnyConnection;
 use std::collections::BTreeMap;
 
 /// The name under which the books keep the [`Sightings`], among the cursors.
@@ -39,6 +41,36 @@ impl PayoutWrite<'_> {
     }
 }
 
+/// When a quorum first showed settled all the slots that the books lack, if they have noted that.
+async fn sighted_at(db: &mut AnyConnection) -> Result<Option<Millis>, Error> {
+    let sightings: Sightings = note(db, NAME).await?;
+    let mut end = sql::only::<Treasury>(db).await?.certified_below;
+    let clause = "WHERE sequence IS NOT NULL AND sequence >= $1 AND sequence < $2 AND confirmed_at IS NOT NULL";
+    let mut earliest = None;
+    // An earlier sighting will do if the books have every slot since.
+    for (&start, &time) in sightings.range(..=end).rev() {
+        let learnt: Vec<Payout> = sql::select(db, clause, &[start.into(), end.into()]).await?;
+        if (learnt.len() as u64) < end - start {
+            break;
+        }
+        (end, earliest) = (start, Some(time));
+    }
+    Ok(earliest)
+}
+
+impl Books {
+    /// As [`Write::refunds_known_from`], for books that have this `standing`, without waiting for a write.
+    pub async fn refunds_known_from(&self, standing: &Standing) -> Result<Option<Millis>, Error> {
+        if !standing.absent.is_empty() || !standing.is_surveyed {
+            return Ok(None);
+        }
+        match standing.is_current() {
+            true => Ok(Some(0)),
+            false => sighted_at(&mut *self.readers.acquire().await?).await,
+        }
+    }
+}
+
 impl Write<'_> {
     /// The books know every refund of the payments that were made from this time on. It fails if there is no such time.
     pub(super) async fn refunds_known_from(&mut self) -> Result<Millis, Error> {
@@ -48,19 +80,6 @@ impl Write<'_> {
         if self.awaits_instances() || !self.books.is_surveyed() {
             return Err(Error::CatchingUp);
         }
-        let sightings: Sightings = note(&mut self.db, NAME).await?;
-        let mut end = sql::only::<Treasury>(&mut self.db).await?.certified_below;
-        let clause = "WHERE sequence IS NOT NULL AND sequence >= $1 AND sequence < $2 AND confirmed_at IS NOT NULL";
-        let mut known_from = Err(Error::CatchingUp);
-        // An earlier sighting will do if the books have every slot since.
-        for (&start, &time) in sightings.range(..=end).rev() {
-            let learnt: Vec<Payout> =
-                sql::select(&mut self.db, clause, &[start.into(), end.into()]).await?;
-            if (learnt.len() as u64) < end - start {
-                break;
-            }
-            (end, known_from) = (start, Ok(time));
-        }
-        known_from
+        sighted_at(&mut self.db).await?.ok_or(Error::CatchingUp)
     }
 }

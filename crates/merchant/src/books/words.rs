@@ -34,6 +34,15 @@ impl Matcher {
         }
     }
 
+    /// The pattern for any text that has this `start` and this `end`.
+    pub fn with_ends(self, start: &str, end: &str) -> String {
+        let [start, end] = [start, end].map(|text| self.letters(text));
+        match self {
+            Self::Glob => format!("{start}*{end}"),
+            Self::Regex => format!("^{start}.*{end}$"),
+        }
+    }
+
     fn letters(self, text: &str) -> String {
         text.chars().map(|letter| self.letter(letter)).collect()
     }

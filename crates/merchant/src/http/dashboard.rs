@@ -140,7 +140,13 @@ async fn download(
 ) -> Response {
     let csv = async { statement::respond(merchant.clone(), version, days::options(&uri)?).await };
     match csv.await {
-        Ok(csv) => ([(CONTENT_DISPOSITION, "attachment")], csv).into_response(),
+        Ok(csv) => {
+            let attachment = format!(
+                r#"attachment; filename="statement-{}.csv""#,
+                days::name(&uri)
+            );
+            ([(CONTENT_DISPOSITION, attachment)], csv).into_response()
+        }
         Err(error) => draw(&merchant, &session, async { Err(error) }).await,
     }
 }

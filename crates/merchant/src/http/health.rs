@@ -3,7 +3,10 @@
 use super::{Key, Service, payouts::TreasuryView};
 use crate::{
     Error, Invoice, Merchant, Payout, Scope,
-    books::{HELD, IN_DOUBT, REBOOTED, TreasuryState, WAITING_DEPOSITS, lane_start, undismissed},
+    books::{
+        Books, HELD, IN_DOUBT, REBOOTED, Standing, TreasuryState, WAITING_DEPOSITS, lane_start,
+        undismissed,
+    },
     now,
     records::Payment,
     webhooks,
@@ -29,6 +32,11 @@ const STALE_MS: u64 = 60_000;
 const STUCK: &str = "confirmed_at IS NULL AND status IN ('unsigned', 'awaiting_funds', 'signed') \
     AND (problem NOT LIKE 'the screen%' OR coalesce(approved_at, created_at) < $1) \
     AND (coalesce(sequence, $2) >= $2 OR requested_by IS NOT NULL)";
+
+/// Picks a held invoice. One that has its price is in the list for attention. Any payer can bring that about, by being a second late.
+fn held_short() -> String {
+    format!("WHERE {HELD} AND CAST(received AS NUMERIC) < CAST(amount AS NUMERIC) LIMIT 1")
+}
 
 /// Each gauge that is a count of rows: its name, its help, and its query.
 const COUNTS: [(&str, &str, &str); 8] = [
@@ -104,8 +112,11 @@ pub async fn ready(State(merchant): Service) -> Result<&'static str, Error> {
     Ok("ok\n")
 }
 
+/// Whether it fails, and the words and the list of its [`Trouble`].
+type Check = (bool, &'static str, &'static str);
+
 /// The clock is unknown at each start, as all is until a quorum has answered.
-fn clock_check(merchant: &Merchant, has_compared: bool) -> (bool, &'static str, &'static str) {
+fn clock_check(merchant: &Merchant, has_compared: bool) -> Check {
     let (fails, words) = match merchant.books.clock.offset() {
         Some(_) => (
             merchant.books.clock.is_wrong(),
@@ -119,20 +130,34 @@ fn clock_check(merchant: &Merchant, has_compared: bool) -> (bool, &'static str, 
     (fails, words, "metrics")
 }
 
-/// Fails while a deposit waits that was recorded before `stale`.
-async fn deposits_check(
-    merchant: &Merchant,
+/// Each fails while a deposit waits that was recorded before `stale`: for the screen, and for the books to learn of any refund.
+async fn overdue_deposits(
+    books: &Books,
+    standing: &Standing,
     stale: u64,
-) -> Result<(bool, &'static str, &'static str), Error> {
-    let overdue = format!("WHERE {WAITING_DEPOSITS} AND created_at < $1 LIMIT 1");
-    let found: Vec<Payment> = merchant.books.select(&overdue, &[stale.into()]).await?;
-    let words = match found.is_empty() || merchant.books.standing().await?.is_current() {
-        true => "A deposit has waited a minute for the screen.",
-        false => {
-            "A deposit has waited a minute, since the books lack a transfer that may have refunded it."
-        }
+) -> Result<[Check; 2], Error> {
+    let known_from = books.refunds_known_from(standing).await?;
+    let values = [stale.into(), known_from.unwrap_or(u64::MAX).into()];
+    let exists = async |comparison: &str| {
+        let clause = format!(
+            "WHERE {WAITING_DEPOSITS} AND created_at < $1 AND made_at {comparison} $2 LIMIT 1"
+        );
+        let found = books.select::<Payment>(&clause, &values).await;
+        found.map(|found| !found.is_empty())
     };
-    Ok((!found.is_empty(), words, "payments?status=waiting"))
+    let see = "payments?status=waiting";
+    Ok([
+        (
+            exists(">=").await?,
+            "A deposit has waited a minute for the screen.",
+            see,
+        ),
+        (
+            exists("<").await?,
+            "A deposit has waited a minute, since the books lack a transfer that may have refunded it.",
+            see,
+        ),
+    ])
 }
 
 pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
@@ -144,10 +169,7 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let totals = books.totals().await?;
     let standing = books.standing().await?;
     let state = standing.state();
-    // One that has its price is in the list for attention. Any payer can bring that about, by being a second late.
-    let short =
-        format!("WHERE {HELD} AND CAST(received AS NUMERIC) < CAST(amount AS NUMERIC) LIMIT 1");
-    let held: Vec<Invoice> = books.select(&short, &[]).await?;
+    let held: Vec<Invoice> = books.select(&held_short(), &[]).await?;
     let doubted: Vec<Payout> = books
         .select(&format!("WHERE {IN_DOUBT} LIMIT 1"), &[])
         .await?;
@@ -163,6 +185,7 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
         found.map(|found| !found.is_empty())
     };
 
+    let [awaits_screen, awaits_books] = overdue_deposits(books, &standing, stale).await?;
     let has_compared = totals.reconciled_at != merchant.outdated_comparison;
     let checks = [
         clock_check(merchant, has_compared),
@@ -196,7 +219,8 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
             "An invoice is held open past its deadline.",
             "invoices?held=true",
         ),
-        deposits_check(merchant, stale).await?,
+        awaits_screen,
+        awaits_books,
         (
             books.waits_for_owner().await?,
             "Payouts wait for a payment by hand. Finish it, or run `lantern cancel`, with the leading instance's wallet.",

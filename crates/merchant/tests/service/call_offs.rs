@@ -4,7 +4,8 @@ use crate::{
     gateway::{key, now},
     shop::{NO_REFERENCE, Shop, eventually, path_of},
 };
-use lantern_protocol::Transfer;
+use lantern_merchant::{Amount, Scope};
+use lantern_protocol::{Reference, Transfer};
 use serde_json::json;
 
 impl Shop {
@@ -197,4 +198,61 @@ async fn whoever_follows_the_list_from_an_unsigned_call_off_misses_nothing_after
         let rest = eventually(async || shop.get(&list).await.as_array().cloned()).await;
         assert_eq!(Vec::from_iter(rest.iter().map(path_of)), [later]);
     }
+}
+
+/// Stands for a snapshot of memory that is taken during a read. In the time that it loses, the withdrawal `cancelled` is called
+/// off, in the next slot. A gateway then gives that read again, after an older payout has been approved.
+async fn replay_a_read(amounts: &[u64], cancelled: usize) {
+    let mut shop = Shop::funded(100_000).await;
+    shop.config.limits.per_payout = Some(Amount(1_000));
+    let approver = shop.add_key("finance", &[Scope::Approve]).await;
+    let slot = shop.paid("first", 1).await["sequence"].as_u64().unwrap() + 1;
+    let older = shop.withdraw("older", 2_000).await;
+
+    // They become due while one read is kept back, and the next is the one that is replayed.
+    shop.committee.slow_a_read_of(0).await;
+    let idle = *shop.committee.slow_read.borrow();
+    let mut paths = Vec::new();
+    for amount in amounts {
+        paths.push(shop.withdraw(&amount.to_string(), *amount).await);
+    }
+    while *shop.committee.slow_read.borrow() == idle {
+        shop.committee.slow_a_read_of(0).await;
+    }
+    let id = paths[cancelled].rsplit('/').next().unwrap();
+    let mut reference: Reference = id.parse().unwrap();
+    reference.0[4..].iter_mut().for_each(|byte| *byte = !*byte);
+    let call_off = Transfer {
+        sender: shop.config.account,
+        sequence: slot,
+        recipient: shop.config.account,
+        amount: 1,
+        reference,
+    };
+    shop.committee.certify(call_off, now());
+    let approved = (shop.post_as(&approver, &format!("{older}/approve"), "k", json!({}))).await;
+    assert_eq!(approved["status"], "unsigned", "{approved}");
+    shop.committee.end_slow_read();
+
+    shop.once(&older, "status", "confirmed").await;
+    // Its run began in the call-off's slot, which no service could have known.
+    (shop.committee.seen).send_modify(|seen| seen.retain(|it| it.sequence != slot));
+    let sent = shop.sent();
+    assert!(
+        !sent.contains(&amounts[cancelled]),
+        "a cancelled payout was sent"
+    );
+}
+
+/// Z50.
+#[tokio::test]
+async fn a_replayed_read_sends_no_payout_that_was_cancelled() {
+    replay_a_read(&[100], 0).await;
+}
+
+/// This much of Z50 is open. Both were cancelled, the later one first, and a gateway let only that call-off through.
+#[tokio::test]
+#[should_panic(expected = "a cancelled payout was sent")]
+async fn a_replayed_read_sends_none_though_two_were_cancelled() {
+    replay_a_read(&[100, 200], 1).await;
 }

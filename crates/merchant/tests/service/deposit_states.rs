@@ -572,3 +572,90 @@ async fn a_restore_under_a_running_service_takes_no_screen_away() {
     assert_ne!(shop.get(&withdrawal).await["screening"], Value::Null);
     assert!(shop.sent().is_empty());
 }
+
+/// Z7070. The first instance is out of touch with the books while the second starts with the screen.
+#[tokio::test]
+async fn a_new_screen_judges_nothing_until_every_instance_has_seen_it() {
+    let mut shop = Shop::funded(1_000).await;
+    // Nothing restores SQLite under a running service.
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let link = shop.link_of("ada").await;
+    shop.stop().await;
+    let screen = Screen::new(&[(666, Refuse)]).await;
+    shop.config.screen = Some(Endpoint::new(screen.url.clone()));
+    shop.start_as("b").await;
+    let paid = shop.pay(link["id"].as_str().unwrap(), 666);
+    shop.assert_awaits_instances().await;
+    assert!(screen.asked.borrow().is_empty());
+
+    shop.start_as("a").await;
+    let path = format!("/v1/payments/{}", Payment::id_of(paid.transfer().slot()));
+    shop.once(&path, "deposit_status", "held").await;
+}
+
+impl Shop {
+    /// A stopped shop, whose owner has paid by hand, and whose receipt validators have pruned.
+    async fn lacking_a_receipt() -> Self {
+        let mut shop = Self::keyless().await;
+        shop.link_of("ada").await;
+        let paid = *shop.pay(NO_REFERENCE, 1_000).transfer();
+        shop.once("/v1/account", "received", "1000").await;
+        shop.stop().await;
+        let by_hand = Transfer {
+            sender: paid.recipient,
+            recipient: paid.sender,
+            sequence: 0,
+            amount: 100,
+            ..paid
+        };
+        shop.committee.certify(by_hand, now());
+        shop.committee.pruned_below.send_replace(1);
+        shop.client = (shop.client.clone()).with_timeout(std::time::Duration::from_secs(2));
+        shop
+    }
+
+    async fn has_sighted(&self) {
+        let treasury = async || self.get("/v1/treasury").await;
+        eventually(async || (treasury().await["certified_below"] == 1).then_some(())).await;
+    }
+}
+
+/// Z7446. The only gateway that gives the time says that it is ten years later.
+#[tokio::test]
+async fn no_gateway_holds_up_deposits_for_years() {
+    use std::sync::atomic::Ordering::Relaxed;
+    let mut shop = Shop::lacking_a_receipt().await;
+    let screen = Screen::new(&[]).await;
+    shop.gateways[0].hides_clocks.store(true, Relaxed);
+    (shop.gateways[1].clock_offset).send_replace(10 * 365 * 86_400_000);
+    shop.restart_with(Some(&screen)).await;
+    shop.has_sighted().await;
+    shop.gateways[0].hides_clocks.store(false, Relaxed);
+    eventually(async || {
+        shop.deposit(500).await;
+        let credited = shop.get("/v1/payments?customer=ada").await;
+        credited.get(0).map(drop)
+    })
+    .await;
+}
+
+/// Z7701.
+#[tokio::test]
+async fn health_says_what_each_deposit_waits_for() {
+    let mut shop = Shop::lacking_a_receipt().await;
+    let screen = Screen::new(&[(500, Fail)]).await;
+    shop.restart_with(Some(&screen)).await;
+    shop.has_sighted().await;
+    shop.deposit(500).await;
+    shop.execute("UPDATE payments SET created_at = 1").await;
+    let health = shop.text("/health").await;
+    assert!(health.contains("a minute for the screen"), "{health}");
+    assert!(!health.contains("the books lack"), "{health}");
+
+    shop.execute("UPDATE payments SET made_at = 1").await;
+    let health = shop.text("/health").await;
+    assert!(health.contains("the books lack"), "{health}");
+    assert!(!health.contains("for the screen"), "{health}");
+}

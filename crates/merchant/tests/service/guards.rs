@@ -217,12 +217,11 @@ async fn a_small_withdrawal_does_not_hang_with_no_quorum() {
         Duration::from_secs(120),
         shop.insist("/v1/payouts", "small", terms),
     );
-    assert_eq!(answer.await.expect("it hung")["retry"], true);
+    assert_eq!(answer.await.expect("it hung")["status"], "unsigned");
 }
 
-/// This much of Z1823 is open.
+/// Z1823.
 #[tokio::test]
-#[should_panic(expected = "a small withdrawal was not taken")]
 async fn a_small_withdrawal_is_taken_with_no_quorum() {
     let mut shop = with_a_reserve().await;
     open_the_recipient(&shop);
@@ -231,4 +230,49 @@ async fn a_small_withdrawal_is_taken_with_no_quorum() {
         answer["code"], "unavailable",
         "a small withdrawal was not taken"
     );
+    shop.once(&path_of(&answer), "status", "confirmed").await;
+}
+
+/// Z1823. Neither a restore nor an approval lets it go before a quorum has shown its recipient open.
+#[tokio::test]
+async fn a_small_withdrawal_that_was_taken_unread_waits_for_its_account_to_open() {
+    let mut shop = with_a_reserve().await;
+    let approver = shop.add_key("finance", &[Scope::Approve]).await;
+    let backup = shop.back_up().await;
+    let small = path_of(&withdraw_little_in_an_outage(&mut shop).await);
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    let approve = async |shop: &Shop| {
+        let held = shop.once(&small, "status", "awaiting_approval").await;
+        assert!(
+            held["problem"].to_string().contains("new account"),
+            "{held}"
+        );
+        let path = format!("{small}/approve");
+        let ask = async || shop.post_as(&approver, &path, "k", json!({})).await;
+        eventually(async || ask().await.get("approved_by").map(drop)).await
+    };
+    approve(&shop).await;
+    shop.once(&small, "status", "awaiting_approval").await;
+    assert!(shop.sent().is_empty());
+    open_the_recipient(&shop);
+    approve(&shop).await;
+    shop.once(&small, "status", "confirmed").await;
+}
+
+/// Z4333. A try that its caller gives up leaves nothing behind, so the next begins anew.
+#[tokio::test]
+async fn a_caller_who_gives_each_try_four_seconds_gets_through_while_reads_are_slow() {
+    let shop = Shop::funded(1_000).await;
+    shop.treasury_once("signing").await;
+    shop.hold_all_reads(true);
+    (shop.committee.unreadable).send_replace(Some(key(8).address()));
+    let terms = json!({"recipient": key(8).address(), "amount": "100"});
+    let ask = || shop.post("/v1/payouts", "w", terms.clone());
+    for _ in 0..30 {
+        if let Ok(answer) = tokio::time::timeout(Duration::from_secs(4), ask()).await {
+            return assert_eq!(answer["status"], "unsigned", "{answer}");
+        }
+    }
+    panic!("no try was answered");
 }

@@ -2,6 +2,7 @@
 
 use crate::{
     gateway::{key, now},
+    screen::{Screen, Word},
     shop::{NO_REFERENCE, Shop, TABLES, eventually, path_of},
 };
 use futures_util::future::join_all;
@@ -2116,9 +2117,8 @@ async fn a_gap_lasts_until_the_network_confirms_the_time() {
     }
 }
 
-/// This much of Z7071 is open.
+/// Z7071.
 #[tokio::test]
-#[should_panic(expected = ",closing,,,,,10.00,")]
 async fn a_snapshot_that_passes_for_a_reboot_changes_no_period_that_has_ended() {
     let mut shop = Shop::funded(1_000).await;
     let snapshot = shop.snapshot().await;
@@ -2132,4 +2132,73 @@ async fn a_snapshot_that_passes_for_a_reboot_changes_no_period_that_has_ended() 
     shop.once("/v1/account", "received", "1500").await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.assert_is_forgotten(end).await;
+}
+
+/// Z7071. What the snapshot loses is a payment by hand, or a release, which the ledger does not show.
+#[tokio::test]
+async fn a_snapshot_that_passes_for_a_reboot_takes_no_other_line_either() {
+    for is_release in [false, true] {
+        let mut shop = Shop::keyless().await;
+        let screen = Screen::new(&[(666, Word::Refuse)]).await;
+        shop.restart_with(Some(&screen)).await;
+        let held = shop.deposit(if is_release { 666 } else { 500 }).await;
+        let status = if is_release { "held" } else { "allowed" };
+        shop.once(&held, "deposit_status", status).await;
+        let snapshot = shop.snapshot().await;
+        if is_release {
+            shop.decide(&held, "release").await;
+        } else {
+            let by_hand = Transfer {
+                sender: shop.config.account,
+                recipient: key(8).address(),
+                sequence: 0,
+                ..shop.transfer(NO_REFERENCE, 100)
+            };
+            shop.committee.certify(by_hand, now());
+            eventually(async || shop.get("/v1/payouts").await.get(0).map(drop)).await;
+        }
+        let end = now() + 1;
+        shop.default_statement_until(end).await;
+
+        shop.roll_back(snapshot).await;
+        shop.reboot().await;
+        shop.linger().await;
+        shop.assert_is_forgotten(end).await;
+    }
+}
+
+/// Z7071. Whether or not the disk has gone back, no line can have been lost.
+#[tokio::test]
+async fn a_shop_that_was_off_and_unpaid_gives_a_period_that_ended_meanwhile() {
+    for mut shop in [Shop::open().await, Shop::keyless().await] {
+        shop.pay(NO_REFERENCE, 1_000);
+        shop.once("/v1/account", "received", "1000").await;
+        shop.linger().await;
+        shop.stop().await;
+        let end = now();
+        shop.reboot().await;
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        let statement = shop.default_statement_until(end).await;
+        assert!(statement.contains(",closing,,,,,10.00,"), "{statement}");
+    }
+}
+
+/// The only gateway that gives the time says that it is ten years later.
+#[tokio::test]
+async fn no_gateway_makes_a_gap_last_for_years() {
+    let mut shop = Shop::funded(1_000).await;
+    let snapshot = shop.snapshot().await;
+    shop.invoice(900).await;
+    shop.linger().await;
+    shop.roll_back(snapshot).await;
+    shop.lose_tails();
+    shop.gateways[0].hides_clocks.store(true, Relaxed);
+    shop.restart_with_clocks([0, 10 * 365 * 86_400_000]).await;
+    shop.treasury_once("halted").await;
+    shop.linger().await;
+    let end = now();
+    shop.gateways[0].hides_clocks.store(false, Relaxed);
+    eventually(async || (!shop.text("/health").await.contains("clock")).then_some(())).await;
+    shop.assert_is_forgotten(end).await;
+    shop.default_statement_until(now() + 1_000).await;
 }

@@ -169,9 +169,13 @@ async fn the_dashboard_allows_what_the_key_does_and_only_from_its_own_forms() {
         &format!("payments/{payment}"),
         "statement.csv",
     ] {
+        let next = format!("?next=%2Fdashboard%2F{}", path.replace('/', "%2F"));
         assert_eq!(
             visitor.send(path, None).await.headers()["location"],
-            "/dashboard/login"
+            format!(
+                "/dashboard/login{}",
+                if path.is_empty() { "" } else { &next }
+            )
         );
     }
 

@@ -413,7 +413,61 @@ async fn a_cancellation_holds_though_the_table_the_books_and_the_disk_all_go_bac
     shop.assert_is_called_off(&path).await;
 }
 
-/// U5. The server is shared, so a function of this database stands for its new timeline.
+impl Shop {
+    /// The server is shared, so a function of this database stands for its new timeline.
+    async fn promote_table(&self) {
+        let url = self.config.send_log_table.as_ref().unwrap();
+        let database = url.rsplit('/').next().unwrap();
+        self.in_table(&format!(
+            "CREATE FUNCTION pg_walfile_name(pg_lsn) RETURNS text LANGUAGE sql RETURN '0000000200'; \
+             ALTER DATABASE {database} SET search_path = public, pg_catalog; \
+             SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '{database}' AND pid <> pg_backend_pid()"
+        ))
+        .await;
+    }
+}
+
+/// Z7700. The whole site fails over, to replicas that are behind, and to a new machine.
+#[tokio::test]
+async fn a_promoted_table_that_lost_rows_with_the_books_denies_nothing() {
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
+    shop.treasury_once("signing").await;
+    shop.linger().await;
+    let backup = shop.back_up().await;
+    shop.in_table(KEEP).await;
+    let invoice = format!("/v1/invoices/{}", shop.invoice(900).await);
+    shop.pay(NO_REFERENCE, 500);
+    shop.once("/v1/account", "received", "1500").await;
+    let end = now() + 1;
+    shop.default_statement_until(end).await;
+
+    shop.go_back_to(backup).await;
+    shop.in_table(PUT_BACK).await;
+    shop.lose_notes();
+    shop.promote_table().await;
+    shop.start().await;
+    shop.treasury_once("halted").await;
+    assert_eq!(shop.get(&invoice).await["code"], "may_be_forgotten");
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.assert_is_forgotten(end).await;
+}
+
+/// Z7700. The books have run on, and the table still has their last row.
+#[tokio::test]
+async fn a_promotion_under_a_running_service_is_no_loss() {
+    let Some(shop) = Shop::with_a_table().await else {
+        return;
+    };
+    shop.paid("before", 100).await;
+    shop.promote_table().await;
+    shop.treasury_once("halted").await;
+    let unknown = format!("/v1/invoices/{}", "1".repeat(32));
+    shop.once(&unknown, "code", "not_found").await;
+}
+
+/// U5.
 #[tokio::test]
 async fn signing_halts_once_when_the_tables_replica_is_promoted() {
     let Some(mut shop) = Shop::with_a_table().await else {
@@ -422,13 +476,7 @@ async fn signing_halts_once_when_the_tables_replica_is_promoted() {
     let backup = shop.back_up().await;
     shop.paid("before", 100).await;
     shop.stop().await;
-    let url = shop.config.send_log_table.clone().unwrap();
-    let database = url.rsplit('/').next().unwrap();
-    shop.in_table(&format!(
-        "CREATE FUNCTION pg_walfile_name(pg_lsn) RETURNS text LANGUAGE sql RETURN '0000000200'; \
-         ALTER DATABASE {database} SET search_path = public, pg_catalog"
-    ))
-    .await;
+    shop.promote_table().await;
 
     shop.start().await;
     let after = shop.withdraw("after", 200).await;

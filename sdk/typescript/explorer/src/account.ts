@@ -110,7 +110,7 @@ function sums(
 ): HTMLElement[] {
   const transfers = rows.map(({ transfer }) => transfer);
   const total = (side: "sender" | "recipient") =>
-    sum(transfers.filter((it) => it[side] === account && !upkeepOf(it)));
+    sum(transfers.filter((it) => it[side] === account && it.sender !== it.recipient));
   const received = total("recipient");
   const sent = total("sender");
   const scope = isAll ? "" : `, in the ${rows.length} shown`;

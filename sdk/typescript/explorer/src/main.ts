@@ -76,16 +76,20 @@ try {
   void site.indexer.followRosters().catch(() => {});
   showNetwork(network);
   document.querySelector("search")!.append(searchBox(site));
+  const input = document.querySelector<HTMLInputElement>("search input")!;
 
-  const route = async () => {
+  const route = async (event?: Event) => {
     const { hash } = location;
+    const typed = input.value;
     // Only an entry that Back or Forward led to has a state. It gets its page as that was left.
     const kept = history.state === hash && visited.get(hash);
     const page = kept || (await pageFor(site, hash).then((page) => keep(hash, page), failure));
     // A slow page must not replace one that was asked for after it.
     if (hash !== location.hash) return;
     history.replaceState(hash, "");
-    void keepFresh(page, show(page));
+    // Nobody has asked for the first screen, and a later one must not cut short the next search.
+    const takesFocus = event !== undefined && input.value === typed;
+    void keepFresh(page, show(page, takesFocus));
     if (kept) scrollTo(0, places.get(kept) ?? 0);
   };
   addEventListener("hashchange", route);

@@ -33,9 +33,15 @@ export interface Site {
 
 export type Row = Listing["transfers"][number];
 
-export function describe(error: unknown): string {
+/** What the indexer said, if `error` is its answer. */
+function problemOf(error: unknown): Problem | undefined {
   const answer = error instanceof LanternError && error.code === "no_history" && error.cause;
-  if (answer instanceof Problem)
+  return answer instanceof Problem ? answer : undefined;
+}
+
+export function describe(error: unknown): string {
+  const answer = problemOf(error);
+  if (answer)
     return answer.retry
       ? "The indexer cannot answer this yet. It may be busy, or catching up. Try again in a moment."
       : `The indexer refused this search: ${answer.message}`;
@@ -86,9 +92,13 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
   };
   /** Says whether the indexer answered. */
   const extend = async (): Promise<boolean> => {
-    more.disabled = true;
+    // A button that is disabled loses the focus.
+    more.ariaDisabled = "true";
+    const last = list.lastElementChild;
     try {
       const { hasMore, hasGrown } = await fetchPage();
+      if (!hasMore && document.activeElement === more)
+        (last?.nextElementSibling ?? list.lastElementChild)?.querySelector("a")?.focus();
       more.hidden = !hasMore;
       const isAll = !hasMore && !isIncomplete;
       const end = hasMore && !hasGrown ? NONE_YET : rows.size === 0 ? "No payments." : "";
@@ -99,14 +109,14 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
       );
       return true;
     } catch (error) {
-      more.hidden = false;
+      more.hidden = problemOf(error)?.retry === false;
       status.textContent = describe(error);
       return false;
     } finally {
-      more.disabled = false;
+      more.ariaDisabled = null;
     }
   };
-  more.onclick = extend;
+  more.onclick = () => more.ariaDisabled || extend();
 
   return { loaded: extend(), extend, element: h("div", { className: "results" }, list, status, more) };
 }

@@ -22,14 +22,12 @@ export function h<T extends keyof Elements>(
 let onShow = new AbortController();
 
 /** Replaces the screen, and moves the focus to it. */
-export function show(screen: HTMLElement): AbortSignal {
+export function show(screen: HTMLElement, takesFocus = true): AbortSignal {
   onShow.abort();
   onShow = new AbortController();
   document.querySelector("main")!.replaceChildren(screen);
-  (
-    screen.querySelector<HTMLElement>("input:not([hidden], .optional), textarea") ??
-    screen.querySelector("h1")
-  )?.focus();
+  const field = screen.querySelector<HTMLElement>("input:not([hidden], .optional), textarea");
+  if (takesFocus) (field ?? screen.querySelector("h1"))?.focus();
   return onShow.signal;
 }
 

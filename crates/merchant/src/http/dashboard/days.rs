@@ -2,22 +2,29 @@
 
 use crate::Error;
 use axum::{extract::Query, http::Uri};
-use jiff::civil::Date;
+use jiff::{Timestamp, civil::Date, tz::Offset};
 use reqwest::Url;
 use serde::de::DeserializeOwned;
+
+fn day(uri: &Uri, name: &str) -> Option<Date> {
+    let Query(fields) = Query::<Vec<(String, String)>>::try_from_uri(uri).ok()?;
+    fields.iter().find(|field| field.0 == name)?.1.parse().ok()
+}
+
+/// The period of `uri`, for the name of a file. One with no last day reaches today.
+pub fn name(uri: &Uri) -> String {
+    let today = || Offset::UTC.to_datetime(Timestamp::now()).date();
+    let last = day(uri, "to").unwrap_or_else(today);
+    match day(uri, "from") {
+        Some(first) => format!("{first}-to-{last}"),
+        None => format!("to-{last}"),
+    }
+}
 
 /// The API's options that the query of `uri` stands for.
 pub fn options<T: DeserializeOwned>(uri: &Uri) -> Result<T, Error> {
     let Query(mut fields) = Query::<Vec<(String, String)>>::try_from_uri(uri)?;
-    let day = |name: &str| {
-        fields
-            .iter()
-            .find(|field| field.0 == name)?
-            .1
-            .parse::<Date>()
-            .ok()
-    };
-    if day("to").is_some_and(|last| day("from") > Some(last)) {
+    if day(uri, "to").is_some_and(|last| day(uri, "from") > Some(last)) {
         return Err(Error::Invalid(
             "The last day must not come before the first.".into(),
         ));

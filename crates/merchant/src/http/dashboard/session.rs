@@ -8,15 +8,16 @@ use crate::{Config, Error, Merchant, Scope, caller::Caller, http::Service, now};
 use askama::Template;
 use axum::{
     Form,
-    extract::{FromRequestParts, State},
+    extract::{FromRequestParts, Query, State},
     http::{
-        StatusCode,
+        Method, StatusCode,
         header::{COOKIE, SET_COOKIE},
         request::Parts,
     },
     response::{Html, IntoResponse, Redirect, Response},
 };
 use hmac::{Hmac, KeyInit, Mac};
+use reqwest::Url;
 use serde::Deserialize;
 use sha2::Sha256;
 use std::sync::Arc;
@@ -88,11 +89,35 @@ impl FromRequestParts<Arc<Merchant>> for Session {
                 "Nothing was done, since your session had ended. Log in, and do it again.";
             return Err((
                 StatusCode::UNAUTHORIZED,
-                login_page(merchant, Some(refusal)),
+                login_page(merchant, &Next::default(), Some(refusal)),
             )
                 .into_response());
         }
-        Err(Redirect::to(LOGIN).into_response())
+        let asked = parts.uri.path_and_query().map_or(HOME, |it| it.as_str());
+        if parts.method != Method::GET || asked == HOME {
+            return Err(Redirect::to(LOGIN).into_response());
+        }
+        let url = Url::parse_with_params("http://any", [("next", asked)]).expect("this is a URL");
+        let login = format!("{LOGIN}?{}", url.query().unwrap_or_default());
+        Err(Redirect::to(&login).into_response())
+    }
+}
+
+/// The page that was asked for before the login.
+#[derive(Default, Deserialize)]
+pub struct Next {
+    #[serde(default)]
+    next: String,
+}
+
+impl Next {
+    /// Anyone can write such a link, so it leads nowhere but to the dashboard.
+    fn path(&self) -> &str {
+        let is_plain = self.next.bytes().all(|byte| byte.is_ascii_graphic());
+        match self.next.starts_with(HOME) && is_plain {
+            true => &self.next,
+            false => HOME,
+        }
     }
 }
 
@@ -128,39 +153,49 @@ fn set_cookie(config: &Config, value: &str, seconds: u64, then: &str) -> Respons
 #[template(path = "dashboard/login.html")]
 struct Login<'a> {
     name: &'a str,
+    next: &'a str,
     refusal: Option<&'a str>,
 }
 
-fn login_page(merchant: &Merchant, refusal: Option<&str>) -> Html<String> {
-    let name = &merchant.config.name;
-    Html(Login { name, refusal }.to_string())
+fn login_page(merchant: &Merchant, next: &Next, refusal: Option<&str>) -> Html<String> {
+    let (name, next) = (&merchant.config.name, next.path());
+    Html(
+        Login {
+            name,
+            next,
+            refusal,
+        }
+        .to_string(),
+    )
 }
 
-pub async fn form(State(merchant): Service) -> Html<String> {
-    login_page(&merchant, None)
+pub async fn form(State(merchant): Service, Query(next): Query<Next>) -> Html<String> {
+    login_page(&merchant, &next, None)
 }
 
 #[derive(Deserialize)]
 pub struct Credentials {
     key: String,
+    #[serde(flatten)]
+    next: Next,
 }
 
 pub async fn log_in(
     State(merchant): Service,
-    Form(Credentials { key }): Form<Credentials>,
+    Form(Credentials { key, next }): Form<Credentials>,
 ) -> Response {
     let config = &merchant.config;
     let refusal = match Caller::by_secret(config, key.trim()) {
         Some(caller) if caller.has(Scope::Read) => {
             let cookie = cookie_for(config, &caller, now() + LIFETIME_SECONDS * 1000);
-            return set_cookie(config, &cookie, LIFETIME_SECONDS, HOME);
+            return set_cookie(config, &cookie, LIFETIME_SECONDS, next.path());
         }
         Some(_) => "This key lacks the scope “read”, which the dashboard needs.",
         None => "This is not one of the service's keys.",
     };
     (
         StatusCode::UNAUTHORIZED,
-        login_page(&merchant, Some(refusal)),
+        login_page(&merchant, &next, Some(refusal)),
     )
         .into_response()
 }

@@ -268,6 +268,9 @@ pub fn invoice_badge(invoice: &Invoice, odd_money: OddMoney) -> Cell {
     };
     match (invoice.status, exception, invoice.hold) {
         (_, _, Some(_)) => Cell::badge("held", "badge warn"),
+        _ if odd_money.kept > 0 && odd_money.owed == 0 && invoice.status != Status::Open => {
+            Cell::badge(format!("{status}, kept").replace('"', ""), "badge")
+        }
         (_, Some(exception), _) => {
             let both = format!("{status}, {}", serde_json::json!(exception));
             Cell::badge(both.replace('"', ""), "badge warn")
