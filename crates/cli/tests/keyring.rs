@@ -527,6 +527,71 @@ async fn a_deposit_that_is_hidden_from_a_busy_account_is_reported() {
     }
 }
 
+/// Bug Z7622. The hook hangs over one deposit, from its `nth` question on, until the test is over.
+async fn a_hanging_question_stops_no_payment(nth: usize) {
+    let it = Exchange::start();
+    let keyring = it.open("keyring", 3).await;
+    let (asked, (_release, hold)) = (
+        Arc::new(AtomicUsize::new(0)),
+        std::sync::mpsc::channel::<()>(),
+    );
+    let (counted, hold) = (asked.clone(), std::sync::Mutex::new(hold));
+    let keyring = keyring.with_screen(move |item| match item {
+        Screened::Deposit(deposit) if deposit.account == 0 => {
+            if counted.fetch_add(1, SeqCst) >= nth {
+                _ = hold.lock().unwrap().recv();
+            }
+            Err("it cannot say".into())
+        }
+        _ => Ok(true),
+    });
+    it.fund(1..2).await;
+    let mut deposits = keyring.deposits(None).await.unwrap();
+    take(&mut deposits, 1).await;
+
+    let streamed = AtomicUsize::new(0);
+    let stream = async {
+        loop {
+            let page = deposits.next().await;
+            streamed.fetch_add(page.map_or(0, |it| it.deposits.len()), SeqCst);
+        }
+    };
+    let story = async {
+        it.fund(0..1).await;
+        while asked.load(SeqCst) <= nth {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let faucet = Wallet::open(&it.net.path("localnet/wallets/faucet"), it.client()).unwrap();
+        for id in ["a", "b", "c", "d"] {
+            let deposit = Payment {
+                recipient: keyring.address(1).unwrap(),
+                amount: 1,
+                ..Payment::default()
+            };
+            faucet.pay(deposit).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            keyring.pay(1, it.to_bob(id, 1)).await.unwrap();
+        }
+        while nth > 0 && streamed.load(SeqCst) < 4 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = stream => {}
+        told = timeout(PATIENCE, story) => told.unwrap(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_question_that_hangs_stops_no_payment_that_does_not_need_its_deposit() {
+    a_hanging_question_stops_no_payment(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_question_that_hangs_stops_no_new_deposit_either() {
+    a_hanging_question_stops_no_payment(1).await;
+}
+
 /// Bug Z5606.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_hook_is_asked_once_and_one_deposit_that_it_fails_on_stops_no_other() {

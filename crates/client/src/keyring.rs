@@ -85,8 +85,10 @@ struct Shared {
     accounts: Accounts,
     /// The sum of each account's held deposits, which it may not spend.
     held: Mutex<HashMap<u32, u128>>,
-    /// Held while deposits are screened.
+    /// Held while new deposits are screened.
     screening: Arc<tokio::sync::Mutex<()>>,
+    /// Held while the hook is asked again about those that it has failed on. That may be slow, so no new one waits for it.
+    asking_again: Arc<tokio::sync::Mutex<()>>,
     /// Which indexer is being read for what all the accounts sent. It is held for a page.
     sifting: tokio::sync::Mutex<usize>,
     survey: Survey,
@@ -130,6 +132,7 @@ impl Keyring {
             accounts: Accounts::new(opened),
             held: held.into(),
             screening: Default::default(),
+            asking_again: Default::default(),
             sifting: Default::default(),
             turns: Turns::default(),
             batches: Batches::default(),

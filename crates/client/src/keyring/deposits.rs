@@ -107,7 +107,7 @@ impl Deposits {
                 return Err(Error::ForeignCursor);
             }
             if page.is_empty() {
-                match self.keyring.screen_deposits(u64::MAX).await? {
+                match self.keyring.screen_for_stream().await? {
                     Pass {
                         has_verdict: true, ..
                     }

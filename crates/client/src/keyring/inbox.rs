@@ -250,6 +250,15 @@ pub fn unscreened(db: &Connection, last: u64, limit: usize) -> Result<Vec<Stored
     select.query_map(values, stored)?.collect()
 }
 
+/// The sum of an account's deposits that have not been screened, up to the id `last`, unless too many lie before that.
+pub fn unscreened_sum(db: &Connection, account: u32, last: u64) -> Result<Option<u128>> {
+    const QUICK_TO_ADD: usize = 1_024;
+    let waiting = unscreened(db, last, QUICK_TO_ADD)?;
+    let own = waiting.iter().filter(|it| it.1 == account);
+    let sum = own.map(|it| u128::from(it.2.amount)).sum();
+    Ok((waiting.len() < QUICK_TO_ADD).then_some(sum))
+}
+
 /// Up to `limit` deposits on which the hook has failed, those that were least tried first.
 pub fn unanswered(db: &Connection, limit: usize) -> Result<Vec<Stored>> {
     let mut select = db.prepare_cached(

@@ -221,6 +221,15 @@ pub fn unproved(db: &Connection, account: u32, lane: Lane) -> Result<u64> {
     Ok(next)
 }
 
+/// For how many of an account's `slots` there is no transfer, pending or proved.
+pub fn lacking(db: &Connection, account: u32, slots: std::ops::Range<u64>) -> Result<u64> {
+    let mut count = db.prepare_cached(
+        "SELECT count(DISTINCT sequence) FROM sent WHERE account = ? AND sequence >= ? AND sequence < ?",
+    )?;
+    let values = [account.into(), slots.start, slots.end];
+    Ok(slots.end - slots.start - count.query_row(values, |row| row.get::<_, u64>(0))?)
+}
+
 /// Stores a transfer that is yet to be sent, unless its slot or its key is taken. A marker has no key. Says whether it did.
 pub fn insert(
     db: &Connection,

@@ -13,6 +13,15 @@ use tokio::time::{sleep, timeout};
 const ASKED_AT_ONCE: usize = 32;
 const ASKED_IN_A_PASS: usize = 256;
 
+/// Which deposits to screen.
+#[derive(Clone, Copy)]
+enum Due {
+    /// The next that have never been screened, up to this id.
+    New(u64),
+    /// Some on which the hook has failed.
+    Unanswered,
+}
+
 /// What came of screening some deposits.
 #[derive(Default)]
 pub(super) struct Pass {
@@ -76,18 +85,24 @@ impl Keyring {
             loop {
                 let known = self.shared.inbox.run(move |db| inbox::known(db, account));
                 let (known, unscreened) = known.await?;
+                let unknown = credited.saturating_sub(known);
                 if let Some(latest) = unscreened {
-                    while self.screen_deposits(latest).await?.has_new {}
+                    // It is read before the holds, so that a deposit that is screened meanwhile is in one or the other.
+                    let sum = move |db: &_| inbox::unscreened_sum(db, account, latest);
+                    let most = (self.shared.inbox.run(sum).await?).map(|it| it + unknown + held());
+                    if let Some(most) = most.filter(|most| *most <= slack) {
+                        return Ok(most);
+                    }
+                    while self.screen_deposits(Due::New(latest)).await?.has_new {}
                 }
                 if held() > slack && has_unanswered().await? {
-                    match self.screen_deposits(0).await?.failure {
+                    match self.screen_deposits(Due::Unanswered).await?.failure {
                         Some(why) if held() > slack && has_unanswered().await? => {
                             return Err(Error::Screen(why));
                         }
                         _ => continue,
                     }
                 }
-                let unknown = credited.saturating_sub(known);
                 if unknown == 0 || held() > slack || unknown + held() <= slack {
                     return Ok(unknown + held());
                 }
@@ -113,29 +128,49 @@ impl Keyring {
         withheld.map_err(|_| Error::Unanswered(Hint::own(late)))?
     }
 
-    /// Screens the next deposits up to the id `wanted`, and some on which the hook has failed. That ends, and is stored, even
-    /// if its caller goes.
-    pub(super) async fn screen_deposits(&self, wanted: u64) -> Result<Pass, Error> {
-        let (alone, keyring) = (
-            self.shared.screening.clone().lock_owned().await,
-            self.clone(),
-        );
+    /// Screens what the stream needs next: new deposits, or else those on which the hook has failed, until a new one comes.
+    pub(super) async fn screen_for_stream(&self) -> Result<Pass, Error> {
+        let new = self.screen_deposits(Due::New(u64::MAX)).await?;
+        if new.has_new {
+            return Ok(new);
+        }
+        let has_come = async {
+            loop {
+                sleep(POLL).await;
+                let next = (self.shared.inbox).run(|db| inbox::unscreened(db, u64::MAX, 1));
+                if !next.await?.is_empty() {
+                    return Ok::<_, Error>(());
+                }
+            }
+        };
+        tokio::select! {
+            again = self.screen_deposits(Due::Unanswered) => return again,
+            outcome = has_come => outcome?,
+        }
+        self.screen_deposits(Due::New(u64::MAX)).await
+    }
+
+    /// That ends, and is stored, even if its caller goes.
+    async fn screen_deposits(&self, due: Due) -> Result<Pass, Error> {
+        let turn = match due {
+            Due::New(_) => &self.shared.screening,
+            Due::Unanswered => &self.shared.asking_again,
+        };
+        let (alone, keyring) = (turn.clone().lock_owned().await, self.clone());
         let pass = tokio::spawn(async move {
             let _alone = alone;
-            keyring.pass(wanted).await
+            keyring.pass(due).await
         });
         pass.await.expect("screening does not panic")
     }
 
-    async fn pass(&self, wanted: u64) -> Result<Pass, Error> {
+    async fn pass(&self, due: Due) -> Result<Pass, Error> {
         let most = self.screen.as_ref().map_or(MAX_BATCH, |_| ASKED_IN_A_PASS);
-        let due = move |db: &_| {
-            Ok((
-                inbox::unanswered(db, most)?,
-                inbox::unscreened(db, wanted, most)?,
-            ))
+        let read = move |db: &_| match due {
+            Due::New(wanted) => Ok((Vec::new(), inbox::unscreened(db, wanted, most)?)),
+            Due::Unanswered => Ok((inbox::unanswered(db, most)?, Vec::new())),
         };
-        let (mut due, new) = self.shared.inbox.run(due).await?;
+        let (mut due, new) = self.shared.inbox.run(read).await?;
         let last = new.last().map(|it| it.0);
         due.extend(
             (new.into_iter()).filter(|(.., transfer)| transfer.sender != transfer.recipient),

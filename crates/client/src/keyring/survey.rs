@@ -128,7 +128,7 @@ impl Keyring {
         Ok(lacking)
     }
 
-    /// Fetches the receipts of an account's slots before `next`. Returns how many nobody shows, but for those that this folder signed.
+    /// Fetches the receipts of an account's slots before `next`. Returns how many nobody shows, but for those whose transfers this folder has.
     async fn catch_up(&self, account: u32, next: u64) -> Result<u64, Error> {
         let owner = self.shared.branch.key(account).address();
         let mut client = self.client.since(Instant::now());
@@ -151,11 +151,8 @@ impl Keyring {
             if !slots.is_empty()
                 && let Some(slots) = self.recall(&mut client, account, lane, slots).await?
             {
-                let own = books
-                    .pending
-                    .iter()
-                    .filter(|it| slots.contains(&it.transfer.sequence));
-                unshown += (slots.end - slots.start).saturating_sub(own.count() as u64);
+                let lacking = move |db: &_| outbox::lacking(db, account, slots);
+                unshown += self.shared.outbox.run(lacking).await?;
             }
         }
         Ok(unshown)

@@ -607,6 +607,22 @@ async fn wherever_a_deposit_is_paused_each_copy_that_is_told_paid_has_a_transfer
     }
 }
 
+/// Bug Z7624. `lantern pay --reference` stores an order's key.
+#[tokio::test]
+async fn a_deposit_link_is_paid_though_its_reference_and_amount_were_paid_before() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let (depositor, asked) = deposit(&wallet, 300);
+    let key = lantern_wallet_rules::order_key((asked.recipient, 300, asked.reference));
+    let plain = Payment {
+        key,
+        ..asked.clone()
+    };
+    let first = wallet.pay(plain).await.unwrap();
+    let second = depositor.pay(asked).await.unwrap();
+    assert_ne!(first.transfer().slot(), second.transfer().slot());
+}
+
 #[tokio::test]
 async fn deposits_beside_other_payments_take_one_marker_each_and_can_spend_everything() {
     let scene = Scene::new();

@@ -260,6 +260,23 @@ async fn it_is_unsure_while_nobody_shows_what_another_account_has_paid() {
     keyring.pay(1, payment(100, "b")).await.unwrap();
 }
 
+/// Bug Z7621. The folder signed both of account 0's transfers, and has the receipt of the second.
+#[tokio::test]
+async fn one_lost_receipt_of_its_own_leaves_no_other_account_unsure() {
+    let scene = Scene::new();
+    let keyring = open(&scene, scene.folder.path(), Honest).await;
+    interrupt(&scene, 0, keyring.pay(0, payment(100, "a"))).await;
+    let lost = scene.fake.ledger().withheld[0];
+    end_outage(&scene);
+    scene.fake.ledger().settled.insert(lost.slot(), lost);
+    scene.fake.ledger().pruned = true;
+    (keyring.not_paid_before().pay(0, payment(100, "b")).await).unwrap();
+    drop(keyring);
+
+    let keyring = open(&scene, scene.folder.path(), Honest).await;
+    keyring.pay(1, payment(100, "c")).await.unwrap();
+}
+
 /// What is left of bug KN3.
 #[tokio::test]
 #[should_panic(expected = "it is paid twice")]
