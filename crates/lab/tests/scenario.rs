@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use std::{
     fs,
     path::Path,
-    process::{Child, Stdio},
+    process::{Child, Command, Stdio},
     time::SystemTime,
 };
 use tempfile::tempdir;
@@ -159,6 +159,36 @@ fn a_crashed_transfer_is_sent_again_if_its_only_holder_loses_its_disk() {
     assert_eq!(result["unstuck"], result["crashed"]);
     let log = String::from_utf8(output.stderr).unwrap();
     assert!(log.contains("only [0] held a crashed transfer"), "{log}");
+}
+
+/// Reads pile up without end, and two gateways are out of reach. The lab may open only 1,024 files.
+#[test]
+fn a_run_that_stalls_is_judged() {
+    const STALLED: &str = r#"
+        seed = 1
+        faults = [{ from = 1, until = 14, fault = "partition", validators = [0, 1], gateways = [0] }]
+        network = { validators = 4, gateways = 3, wallets = 5000 }
+        load = { rate = 50, seconds = 4, reads = 400, patience = 3 }
+        wide_area = { round_trip_ms = [[0]], validator_sites = [0], gateway_sites = [0] }
+    "#;
+    let _alone = alone();
+    let folder = tempdir().unwrap();
+    fs::write(folder.path().join("stalled.toml"), STALLED).unwrap();
+    let played = lab(folder.path(), "scenario stalled.toml --out out");
+    let output = Command::new("sh")
+        .args(["-c", r#"ulimit -n 1024 && exec "$@""#, "sh"])
+        .arg(played.get_program())
+        .args(played.get_args())
+        .current_dir(folder.path())
+        .output()
+        .unwrap();
+
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(!log.contains("Too many open files"), "{log}");
+    let result = last_line(&output.stdout);
+    assert!(result["violations"].to_string().contains("P5"), "{result}");
+    assert_eq!(result["ledgers_compared"], 4);
+    assert!(!output.status.success());
 }
 
 struct Running(Child);

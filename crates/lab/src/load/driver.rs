@@ -18,7 +18,7 @@ use lantern_protocol::{
     api::{Code, StreamRequest},
 };
 use lantern_wallet_rules::PULSE_INTERVAL;
-use std::{mem::take, sync::Arc, time::Duration};
+use std::{collections::HashSet, mem::take, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
     time::{MissedTickBehavior, interval},
@@ -60,6 +60,8 @@ pub struct Driver {
     reads_begun: u64,
     /// The payments whose accounts are read next.
     recent: Vec<Due>,
+    /// The payments that were told that their receipts are no longer kept, and have had none since.
+    expired: HashSet<Slot>,
     violations: Vec<String>,
 }
 
@@ -90,6 +92,7 @@ impl Driver {
             crashing: Vec::new(),
             reads_begun: 0,
             recent: Vec::new(),
+            expired: HashSet::new(),
             violations: Vec::new(),
         }
     }
@@ -129,6 +132,12 @@ impl Driver {
                 && now >= self.plan.span
                 && (self.is_idle() || now > self.plan.deadline)
             {
+                if !self.expired.is_empty() {
+                    self.violations.push(format!(
+                        "P5 Live: {} payments settled, but were told `receipt_expired`, and got no receipt",
+                        self.expired.len()
+                    ));
+                }
                 return Ok(self.violations);
             }
             ticks.tick().await;
@@ -285,6 +294,9 @@ impl Driver {
         for slot in slots {
             if let Some(transfer) = self.senders.release(gateway, slot, why, now) {
                 released += 1;
+                if why.code == Code::ReceiptExpired {
+                    self.expired.insert(slot);
+                }
                 if matches!(why.code, Code::Conflict | Code::Invalid) {
                     self.run.record.add(Event::Refused(transfer.to_bytes()));
                 }
@@ -307,6 +319,7 @@ impl Driver {
         timeline.at(now).receipts += ended.len() as u64;
         for Due { row, signed, .. } in &ended {
             timeline.at(row.at_us).confirm.finish(now - row.at_us);
+            self.expired.remove(&signed.transfer.slot());
             self.run.record.confirmed(&signed.transfer, row.at_us);
             if self.is_sampled(signed) {
                 self.run.tasks.spawn(probe::settle(

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, Interest},
     net::{
         TcpListener, TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
@@ -66,7 +66,9 @@ impl Path {
         let mut far = None;
         let forward = async {
             wait_until(Instant::now() + self.delay).await;
-            self.until(|condition| condition == Condition::Up).await;
+            if !self.until_or_hung_up(|it| it == Condition::Up, &near).await {
+                return Ok(());
+            }
             let far = far.insert(self.dial().await?);
             near.set_nodelay(true).and(far.set_nodelay(true))?;
 
@@ -77,10 +79,24 @@ impl Path {
         };
         tokio::select! {
             biased;
-            () = self.until(|condition| condition == Condition::Cut) => {
-                self.until(|condition| condition != Condition::Cut).await;
-            }
-            _ = forward => {}
+            () = self.until(|condition| condition == Condition::Cut) => {}
+            _ = forward => return,
+        }
+        self.until_or_hung_up(|it| it != Condition::Cut, &near)
+            .await;
+        drop(near);
+        if far.is_some() {
+            self.until(|condition| condition != Condition::Cut).await;
+        }
+    }
+
+    /// Returns false if the dialer hangs up first. It may dial again and again, so its sockets must not be kept.
+    async fn until_or_hung_up(&self, wanted: impl Fn(Condition) -> bool, near: &TcpStream) -> bool {
+        tokio::select! {
+            biased;
+            () = self.until(wanted) => true,
+            // No data makes a socket ready in this way, but its end does.
+            _ = near.ready(Interest::PRIORITY) => false,
         }
     }
 
