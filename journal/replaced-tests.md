@@ -2308,3 +2308,7 @@ In "Mend the shop's last wrong answers, stalls and pages". Nobody has judged the
 - `a_shop_counts_a_closed_committees_receipt_…` and its twin give the forged receipt the true one's amount, and demand the same. With unequal amounts they could not see that a sum bears out either.
 - The test of the dashboard's login demands the page that was asked for in the redirect (Z5915).
 - Two expected failures, of Z7071 and Z1823, must now pass.
+
+## A report that lists no lock leaves at once
+
+"End recoveries that waited for ever" changed the set-up of `a_copys_feed_does_not_stand_for_the_whole_disks_in_a_report_between_two_that_doubt`. It ran for a second, and asserted that both still doubted, and that the copy had caught up. They are now admitted sooner. So it runs until the copy has caught up, for at most that second. Every assertion stays.

@@ -526,7 +526,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U35](U35-risky-defaults.md) | 3 | some defaults carry risk | Not shown to be a bug |
 | [U36](U36-a-mass-reboot-beside-a-dark-validator.md) | 2 | with no anchors, a mass reboot beside one dark validator waits for operators | A limit |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
-| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit in part; the rest is open |
+| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit, if a second reader agrees |
 | [U39](U39-a-partial-upgrade-strands-a-validator.md) | 2 | a partial upgrade from `8cf3c353` can strand a validator | Open |
 | [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Open |
 | [U41](U41-payouts-wait-for-a-write-off.md) | 3 | Payouts wait for an operator once an earlier one's receipt is gone | Open |
@@ -1020,8 +1020,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7047](Z7047-a-new-key-forgets-its-volume.md) | 3 | A new key that is made on the store's volume does not guard against its being unmounted | Fixed |
 | [Z5308](Z5308-a-retired-validator-asks-for-trust.md) | 3 | A retired validator tells its operator to run `lantern trust` | Open |
 | [Z5309](Z5309-a-newcomer-never-writes-its-vault.md) | 3 | A newcomer copies nothing to a new vault's folder, and fills up | Open |
-| [Z5106](Z5106-giving-way-to-a-dead-standby.md) | 3 | A validator gives way to a standby that is dead, until it is restarted | Open |
-| [Z5615](Z5615-chown-looks-like-a-restore.md) | 3 | `chown -R` on an anchor's files counts as a restore, and costs a recovery | Open |
+| [Z5106](Z5106-giving-way-to-a-dead-standby.md) | 3 | A validator gives way to a standby that is dead, until it is restarted | Fixed |
+| [Z5615](Z5615-chown-looks-like-a-restore.md) | 3 | `chown -R` on an anchor's files counts as a restore, and costs a recovery | Fixed while both run |
 | [Z5103](Z5103-earliest-denies-a-kept-receipt.md) | 3 | `?earliest=true` says 410 once `f + 1` validators lack a receipt that others keep | Fixed |
 | [Z5210](Z5210-a-keyring-cannot-cancel.md) | 3 | A keyring's payment cannot be cancelled as its guide says | Open |
 | [Z7027](Z7027-a-missing-file-ends-a-replacement.md) | 3 | With the ceremony's file missing, `holder join` calls a replacement done, and the leaver can still sign | Open |
@@ -1050,9 +1050,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7340](Z7340-a-vote-needs-the-rules-twice.md) | 3 | A vote needs the rules' thread a second time, after its sync | Fixed |
 | [Z7341](Z7341-a-batch-waits-behind-a-tick.md) | 3 | The batch that wakes the rules waits behind a tick | Fixed |
 | [KN16](KN16-slower-than-0.2.0.md) | 3 | With its safe defaults, this release is slower than 0.2.0 among ten validators | Open |
-| [KN2](KN2-two-standbys-and-a-trust.md) | 1 | If two standbys start at once, a true `trust` can undo a takeover | Open |
-| [KN7](KN7-a-reboot-and-a-lost-disk-among-four.md) | 2 | One reboot and one lost disk among four wait for an operator, though all answer | Open |
-| [KN8](KN8-a-damaged-record-is-listed-and-never-served.md) | 2 | A damaged record from before a private snapshot may be listed and never served | Open |
+| [KN2](KN2-two-standbys-and-a-trust.md) | 1 | If two standbys start at once, a true `trust` can undo a takeover | Partly fixed |
+| [KN7](KN7-a-reboot-and-a-lost-disk-among-four.md) | 2 | One reboot and one lost disk among four wait for an operator, though all answer | A limit, if a second reader agrees |
+| [KN8](KN8-a-damaged-record-is-listed-and-never-served.md) | 2 | A damaged record from before a private snapshot may be listed and never served | Partly fixed |
 | [KN9](KN9-starved-validators-never-recovered.md) | 2 | With a fourteenth of a core for each validator, a network never recovered | Open |
 | [KN10](KN10-new-keys-delay-payments.md) | 2 | While 33 keys changed at full size, p99 was 21 s | Fixed |
 | [Z7550](Z7550-syncs-stall-around-checkpoints.md) | 2 | At full size, syncs stall in runs with a checkpoint | Open |
@@ -1075,8 +1075,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7445](Z7445-a-short-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot that has seen no pause clears one that has no anchor | Fixed |
 | [Z7480](Z7480-a-snapshot-sends-a-held-vote.md) | 1 | A resumed snapshot sends a vote that it held, after its seat has voted for a rival | Fixed |
 | [Z7482](Z7482-our-own-pause-counts-as-a-peers-silence.md) | 3 | A validator's own pause counts as a peer's silence | Fixed |
-| [Z7001](Z7001-a-crash-loop-uses-up-a-keys-lives.md) | 3 | After about 2,900 kills in one recovery, a key has no lives left, and nothing says so | Open |
-| [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Open |
+| [Z7001](Z7001-a-crash-loop-uses-up-a-keys-lives.md) | 3 | After about 2,900 kills in one recovery, a key has no lives left, and nothing says so | Fixed |
+| [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Fixed |
 | [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Fixed for restored files |
 | [Z7003](Z7003-a-restored-store-claims-its-anchor-again.md) | 2 | An anchored validator that is restored from a backup never votes under load, if checkpoints come every 10 s or less | Fixed |
 | [Z6004](Z6004-a-hidden-payout-is-paid-twice.md) | 1 | After a loss and a contest, a withdrawal is paid twice, and a cancelled one is paid | Fixed |
@@ -1171,3 +1171,5 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7440](Z7440-an-unticked-status-is-paid.md) | 1 | A payout pays a row whose status is `[ ] Approved` or `Approved?` | Fixed |
 | [Z7441](Z7441-ignoring-a-number-ignores-a-checkbox.md) | 1 | `--ignore-column 'Paid #'` also ignores `Paid?` | Fixed |
 | [Z7670](Z7670-a-forged-checkpoint-makes-money.md) | 2 | Retired keys and one liar can make money, and stop every validator | Open |
+| [Z7690](Z7690-the-lab-runs-out-of-files.md) | 3 | The lab runs out of files, and cannot judge a run that has stalled | Fixed |
+| [Z7691](Z7691-a-recovery-is-slower-than-0.2.0s.md) | 3 | A plain recovery takes 10 s, where that of 0.2.0 took 7 | Partly fixed |

@@ -1,6 +1,6 @@
 # U38: if more than `f` disks are lost at once, none recovers by itself
 
-> 2027-01-09, `619b9194`. Rank 2. **A limit in part, by the proof below. The rest is open.**
+> 2027-01-09, `619b9194`. Rank 2. **A limit, by the two proofs below. The second awaits a second reader.**
 
 ## The proof, for a second reader
 
@@ -15,6 +15,20 @@ Every honest validator sees the same in both. If a payment in T's slot is certif
 So a design can make this fault rarer, but cannot survive it. Ours leaves the number of copies to the operator, who can mirror the volume. Its anchor holds one hash, and not 150,000 locks a second.
 
 A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for exactly `f + 1` lost stores among `3f + 2`.
+
+## Exactly `f + 1` among `3f + 2`
+
+That reader's cure was built: take both rounds of a doubt, and count `2f + 1` voters once every seat has answered. It passed the model with three new lives, and a trap. **It spends twice with four,** and was taken out again.
+
+**The claim.** If a key may run twice, which is [K10](K10-lost-disk-beside-f-silent.md)'s premise, no safe design goes on by itself. Split the `2f + 2` honest seats into halves P and Q. L are the `f` others.
+
+1. P lose their stores, and start again as P′. Nobody lies, and all answer.
+2. The same, with Q in place of P.
+3. Standbys P′ and Q′ start on empty stores beside P and Q. P′ and Q hear only each other and L, and so do Q′ and P. L acts to the first side as in 1, and to the second as in 2.
+
+The first side cannot tell 3 from 1, nor the second from 2. So if payments resume in 1 and 2, each side of 3 certifies its own payment in one slot.
+
+The model finds that, as `three_voters_of_5_beside_everyone`. `waits::among_five_two_lost_stores_wait_though_every_seat_answers` plays history 3. `/ready` names the way out, which is to found the network again.
 
 ## Before that
 

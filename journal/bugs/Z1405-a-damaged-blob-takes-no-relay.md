@@ -14,6 +14,8 @@ Lost blobs are fetched before the rules run, and before the validator listens. S
 
 No fix was built. It would have to listen and answer gateways with no ledger, and `Request::Checkpoint` would have to be one that peers take through a relay, which changes the wire. The guide says that it needs a direct link.
 
+Since 0.4.0, `/ready` and `/status` say that a blob is damaged, and that it takes a link to one peer. To give up the store after a while was weighed: it would throw away the only copy of its votes, and beside a dark validator that recovery would not end either.
+
 ## Tests
 
 `check/open-bugs/validators/z1405_damaged_blob_takes_no_relay.py` shows it.

@@ -17,6 +17,10 @@ A design could spare the wait where the twin is ended earlier, or lives to withd
 
 A second reader, which is a model, [accepted this proof for a part](../runs/checking-the-proofs-again.md#accepted-for-a-part). It is open for a twin that never voted, and is stopped cleanly or still runs.
 
+**A withdrawal was weighed, and not built.** Floors never fall, so the first process would still need a new life, beside `f` dark. Only count c gives one, and it would have to take a signed withdrawal for the operator's word. That is a new statement, which peers must log, pass on to new lives, and show, and which 0.3.0 cannot read.
+To have a standby claim only once peers call it would spare most strays. But a balancer that sends callers only to a ready process would then never let it become ready.
+`successions::a_stray_process_that_never_voted_withdraws_its_claim` is expected to fail. `/ready` names `lantern trust --alone`.
+
 ## Before that
 
 The rest of this page is from before lineups.

@@ -1,6 +1,6 @@
 # Z5106: A validator gives way to a standby that is dead, until it is restarted
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -10,6 +10,11 @@ The guide admits that it gives way "if the later one votes", but says that it fi
 
 **Cause, as read.** `meet_position` in `crates/safety/src/lives/own.rs` takes any signed position of a later life for a running successor, however old. `joining.rs` in `crates/validator-rules/src/lives` then ends for good.
 
-**What might mend it.** Give way only while peers still hear the successor. Otherwise recover, as a start does. That path must then drop an approved roster, as a start does.
+**The fix.** [`succession.rs`](../../crates/validator-rules/src/lives/joining/succession.rs) gives way only once over `f` peers have seen the successor's position move. If that stands still for two graces while over `f` peers call this process, it takes the seat back. It does so as an old disk, which also drops its approval of a roster.
+While peers do not call, it waits, and `/ready` says that the address must lead to it.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/nodes/z5106_gives_way_to_a_dead_standby.py), which is expected to show it.
+**Rejected:** to take the seat whenever the position stands still. It does on an idle network too.
+
+**The cost.** On an idle network, a process that wakes beside a live standby gives way only at the next payment. One that has seen its successor vote still gives way until it is restarted, on purpose: it would else take the seat whenever the other restarts.
+
+**The tests** are `a_process_takes_its_seat_back_from_a_standby_that_is_dead` and the one after it, in `traps/successions.rs`.

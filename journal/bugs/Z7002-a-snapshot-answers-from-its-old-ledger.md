@@ -1,6 +1,6 @@
 # Z7002: A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -11,6 +11,8 @@ With an anchor that it cannot reach (`anchors`), the wire is silent, but `/accou
 
 **Cause, as read.** `check_ledger_is_current` in `node/src/admin.rs` lets `Joining` pass. `admit` in `validator-rules/src/requests.rs` goes by `phase()`, which is still `Voting`. `watch_for_pause` does nothing if there is an anchor.
 
-**What might mend it.** Refuse both while `is_calling_roll()`, or while the anchor has confirmed no round since a long gap.
+**The fix.** After a pause, the wire refuses every read until peers have answered. With an anchor, a long gap is noted too, and lasts until the next round is answered. `/accounts` asks the rules both things, once they have seen the clock, and `/ready` says `joining`.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/nodes/z7002_a_resumed_snapshot_answers_from_its_old_ledger.py), which is expected to show it.
+**The cost.** Reads are refused for a round trip after a pause of 8 s, as votes are. A snapshot that is younger than that still goes unnoticed until a peer or the anchor shows it.
+
+**The tests** are the last two in `traps/pauses.rs`.

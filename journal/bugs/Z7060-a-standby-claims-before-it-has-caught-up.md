@@ -14,7 +14,10 @@
 
 **The test** is `a_standby_that_is_behind_benches_no_running_validator`, in `sim/tests/traps/graces.rs`. Z5404's own test had an idle network, and now has payments.
 
+**A second fix.** A benched process now waits four times as long while peers do not call it, since the address then leads to the standby. `successions::nor_from_one_that_peers_call_and_that_is_slow_to_vote` tests that.
+
 ## What is left
 
-The standby now claims when 0.3.0's does, once it has caught up, and it votes 9 s later. But the benched process waits only 16 s for a position in the new life, and behind such links it may see none in time.
-It then takes the seat back, and payments wait 20 to 25 s in all. [The tester's script](../../check/open-bugs/nodes/z7060_a_standby_claims_before_it_catches_up.py) showed that in three runs of four on a debug build, and in one of three on 0.3.0's release build. That cause is only inferred from the times.
+The slow link was a wrong guess. In [the tester's script](../../check/open-bugs/nodes/z7060_a_standby_claims_before_it_catches_up.py) the validator's address leads to the first process all along, so nobody can ask the standby for a vote, and to take the seat back is right.
+That takes the wait of 16 s and a grace, so beside `f` dark, payments wait 20 to 25 s. It showed in three runs of four. The fourth ended early, when the payment under way was confirmed just as the standby voted.
+A shorter wait would fight a standby that a balancer calls only once it is ready.

@@ -3,7 +3,7 @@
 use crate::{hub::Hub, trouble::Trouble};
 use lantern_protocol::wire::Phase;
 use lantern_validator_rules::Standing;
-use std::fmt;
+use std::{fmt, sync::atomic::Ordering::Relaxed};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Condition {
@@ -12,6 +12,8 @@ pub(crate) enum Condition {
     NoRoom,
     Stuck,
     Loading,
+    /// It cannot load until a peer has replaced a blob.
+    Refetching,
     /// Nothing but the rules decides.
     Rules(Standing),
 }
@@ -22,6 +24,7 @@ impl Condition {
         match trouble {
             _ if hub.waits_for_room() => Self::NoRoom,
             Some(trouble) => Self::Anchor(trouble),
+            None if hub.is_refetching.load(Relaxed) => Self::Refetching,
             None if hub.is_stuck() => Self::Stuck,
             None => hub.standing.lock().map_or(Self::Loading, Self::Rules),
         }
@@ -55,7 +58,7 @@ impl Condition {
             Self::Rules(standing) => standing.phase(),
             _ if last != Phase::Voting => last,
             Self::NoRoom => Phase::Full,
-            Self::Anchor(_) | Self::Stuck | Self::Loading => Phase::Joining,
+            Self::Anchor(_) | Self::Stuck | Self::Loading | Self::Refetching => Phase::Joining,
         }
     }
 }
@@ -66,6 +69,10 @@ impl fmt::Display for Condition {
             Self::Anchor(trouble) => return trouble.fmt(out),
             Self::Stuck => "stuck",
             Self::Loading => "loading",
+            Self::Refetching => {
+                "loading: a blob of its checkpoint is damaged, and only a peer that it can dial can replace that. No gateway \
+                 relays it. Open a link to one peer, or else see \"The disk is lost or damaged\" in docs/operating.md"
+            }
             Self::NoRoom | Self::Rules(Standing::In(Phase::Full)) => "full",
             Self::Rules(Standing::In(Phase::Voting)) => "voting",
             Self::Rules(Standing::In(Phase::Joining)) => "joining",

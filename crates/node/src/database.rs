@@ -28,6 +28,8 @@ pub(crate) struct Database {
     connection: Option<PgConnection>,
     /// Whether the role of that connection may see when the server's files were made, for the [`stamp`].
     sees_files: bool,
+    /// The last [version](stamp::version) of the row, if that was not foreign.
+    known: Option<i64>,
 }
 
 impl Database {
@@ -46,6 +48,7 @@ impl Database {
             key: format!("'{}', '{}'", hex::encode(network.id().0), hex::encode(me.0)),
             connection: None,
             sees_files: false,
+            known: None,
         })
     }
 
@@ -89,7 +92,10 @@ impl Database {
             return self.run("").await;
         };
         let (key, new) = (&self.key, quoted(new));
-        let (stamp, is_foreign) = (stamp::next("lantern_anchors.swaps"), stamp::is_foreign());
+        let (stamp, is_foreign) = (
+            stamp::next("lantern_anchors.swaps"),
+            stamp::is_foreign(self.known),
+        );
         let change = match expects.map(quoted) {
             // Only an expression in SET sees the very version that is replaced. The setting ends with the transaction.
             Some(expects) => format!(
@@ -161,10 +167,11 @@ impl Database {
 
     /// The same, if there is a table.
     async fn attempt(&mut self, change: &str) -> Result<(Row, RowVersions), Problem> {
-        let (key, is_foreign) = (&self.key, stamp::is_foreign());
+        let (key, is_foreign) = (&self.key, stamp::is_foreign(self.known));
+        let version = stamp::version();
         let statements = format!(
             "SET LOCAL statement_timeout = {}; {change}
-             SELECT head, swaps, {is_foreign} AS is_foreign, pg_is_in_recovery() AS is_standby,
+             SELECT head, swaps, {is_foreign} AS is_foreign, {version} AS version, pg_is_in_recovery() AS is_standby,
                  lantern_anchors.xmin::text AS writer, nullif(current_setting('lantern.replaced', true), '') AS replaced,
                  extract(epoch FROM pg_postmaster_start_time())::text AS started,
                  current_setting('fsync') AS fsync, current_setting('synchronous_commit') AS synchronous_commit,
@@ -182,7 +189,9 @@ impl Database {
             let query = sqlx::raw_sql(AssertSqlSafe(statements));
             let mut answers = query.fetch_all(&mut connection).await?;
             let answer = answers.pop().ok_or(sqlx::Error::RowNotFound)?;
+            let version = answer.try_get("version")?;
             let answer = (read(&answer)?, versions(&answer)?);
+            self.known = matches!(answer.0, Row::Held(..)).then_some(version);
             self.connection = Some(connection);
             Ok(answer)
         };

@@ -23,6 +23,9 @@ impl LifeView {
         let wait = Wait {
             stage: safety.life_stage(),
             has_claimed: safety.life().is_some(),
+            has_lives_left: safety.has_lives_left(),
+            claims_in_vain: safety.claims_in_vain(),
+            is_superseded: safety.is_superseded(),
             was_paused: !safety.wal().is_anchored()
                 && safety.stage_for_peers() < safety.life_stage(),
             voters: validator.voting_peers(),
@@ -37,10 +40,17 @@ impl LifeView {
     }
 }
 
+/// After so many claims, its wait before the next is long enough to be noticed.
+const MANY_CLAIMS: usize = 100;
+
 /// How far an admission has got.
 struct Wait {
     stage: LifeStage,
     has_claimed: bool,
+    has_lives_left: bool,
+    claims_in_vain: usize,
+    /// Whether another process has claimed its seat.
+    is_superseded: bool,
     /// Whether only peers can show that it is no snapshot.
     was_paused: bool,
     /// How many others vote, how many it needs, and how many it needs with its operator's word.
@@ -61,13 +71,25 @@ impl Wait {
                     .into()
             }
             LifeStage::Restarting | LifeStage::Voting => return None,
+            _ if !self.has_claimed && !self.has_lives_left => {
+                "it needs a new life, and its key has none left. Give the seat a new key: see docs/rosters.md".into()
+            }
+            _ if !self.has_claimed && self.claims_in_vain >= MANY_CLAIMS && voters >= needed => format!(
+                "it was stopped {} times before its new life was admitted, so it waits before it uses up another. Leave it running",
+                self.claims_in_vain
+            ),
+            _ if self.is_superseded && voters >= needed => {
+                "another process has claimed its key. It catches up, and takes the seat unless that one is seen to vote. If it \
+                 has run beside that one, the validator's address must lead here, or it must be restarted"
+                    .into()
+            }
             _ if voters >= needed && self.has_claimed => {
                 "it has claimed a new life, and its peers are shutting out the earlier ones".into()
             }
             _ if voters >= needed => "it needs a new life. First it catches up, and gives any other process that has just \
                                       claimed its key the time to vote"
                 .into(),
-            LifeStage::Lost => format!("{short}. It takes {needed}, so bring the others back"),
+            LifeStage::Lost => format!("{short}. It takes {needed}, so bring the others back, and see to any that doubts its disk. If too few still have their stores, no rule ends this: see \"More than `f` disks are lost\" in docs/operating.md"),
             LifeStage::Vouched => format!(
                 "{short}. With your word it takes {}, counting those that have their own operator's word",
                 self.with_word
@@ -90,6 +112,9 @@ fn only_a_doubter_that_is_short_of_voters_is_told_to_vouch() {
         let wait = Wait {
             stage,
             has_claimed,
+            has_lives_left: true,
+            claims_in_vain: 0,
+            is_superseded: false,
             was_paused: false,
             voters,
             needed,
@@ -109,10 +134,31 @@ fn so_is_one_that_waits_after_a_pause() {
     let wait = Wait {
         stage: LifeStage::Voting,
         has_claimed: true,
+        has_lives_left: true,
+        claims_in_vain: 0,
+        is_superseded: false,
         was_paused: true,
         voters: 3,
         needed: 5,
         with_word: 4,
     };
     assert!(wait.explain().unwrap().contains("lantern trust"));
+}
+
+/// Bug Z7001.
+#[test]
+fn a_key_that_is_short_of_lives_says_so() {
+    let wait = |has_lives_left| Wait {
+        stage: LifeStage::Lost,
+        has_claimed: false,
+        has_lives_left,
+        claims_in_vain: 300,
+        is_superseded: false,
+        was_paused: false,
+        voters: 3,
+        needed: 3,
+        with_word: 2,
+    };
+    assert!(wait(true).explain().unwrap().contains("stopped 300 times"));
+    assert!(wait(false).explain().unwrap().contains("a new key"));
 }

@@ -5,6 +5,9 @@
 //! logical replication writes the row in another transaction. A base backup or a copy makes the files anew. So such a row gives itself
 //! away. A restart of the server changes none of those. But if the role may not look at files, every restart must count as a restore.
 //!
+//! A `chown` looks like new files too. But no files can be put back under a running server. So a row that was once found to be its
+//! own stays so, for as long as it is the same *version*: the same write, in the same run of the server.
+//!
 //! Its low bits are zero. An older build adds one with each write, which leaves no stamp.
 
 use crate::system::now;
@@ -58,10 +61,17 @@ pub(crate) fn next(last: &str) -> String {
     )
 }
 
-/// Whether the row was put here by anything but the write that stamped it, or has no stamp.
-pub(crate) fn is_foreign() -> String {
+/// A hash of the row's version.
+pub(crate) fn version() -> String {
+    format!("hashtextextended(concat_ws(' ', lantern_anchors.xmin, {WHEN_IT_STARTED}), 0)")
+}
+
+/// Whether the row was put here by anything but the write that stamped it, or has no stamp. The `known` version was not.
+pub(crate) fn is_foreign(known: Option<i64>) -> String {
+    let is_known = known.map_or("false".into(), |it| format!("{} = '{it}'", version()));
     format!(
-        "(CASE WHEN lantern_anchors.swaps >= {LEAST} AND lantern_anchors.swaps % {} = 0
+        "(CASE WHEN {is_known} THEN false
+             WHEN lantern_anchors.swaps >= {LEAST} AND lantern_anchors.swaps % {} = 0
              THEN (lantern_anchors.swaps >> {ZERO_BITS}) % {} <> {} ELSE true END)",
         1 << ZERO_BITS,
         1 << HASH_BITS,

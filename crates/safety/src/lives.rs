@@ -68,7 +68,8 @@ impl Lives {
 impl Safety {
     /// Logs the floors and the life again, before their records are pruned.
     pub(crate) fn relog_lives(&mut self) {
-        self.wal.append(Record::Floors(self.floors().0));
+        let floors = [self.replaced_floors(), self.floors().0].concat();
+        self.wal.append(Record::Floors(floors));
         self.log_life();
     }
 }

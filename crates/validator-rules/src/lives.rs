@@ -26,8 +26,8 @@ struct Waits {
     grace: Duration,
     /// The bound on one message's delay.
     hop: Duration,
-    /// How often a maker asks for claims. A voter also reports only so long after the floor rose, so that most of the locks that
-    /// it must list have settled.
+    /// How often a maker asks for claims. A voter that has locks to list also reports only so long after the floor rose, so that
+    /// most of them have settled.
     beat: Duration,
 }
 

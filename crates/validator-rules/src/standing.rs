@@ -18,13 +18,13 @@ pub enum Standing {
 }
 
 impl Standing {
-    pub(crate) fn of(replica: &Replica) -> Self {
+    pub(crate) fn of(replica: &Replica, may_be_a_snapshot: bool) -> Self {
         let safety = replica.safety();
         if safety.is_doubting() {
             Self::In(Phase::Doubting)
         } else if !replica.is_voting() {
             Self::In(safety.phase())
-        } else if !safety.has_joined_durably() || safety.awaits_denials() {
+        } else if !safety.has_joined_durably() || safety.awaits_denials() || may_be_a_snapshot {
             // Once told that it votes, an operator may go on to wipe another. A crash must not then leave both recovering.
             Self::In(Phase::Joining)
         } else if replica.is_clock_slow() {

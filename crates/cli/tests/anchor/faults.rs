@@ -424,6 +424,24 @@ async fn a_rewritten_row_vouches_for_nothing() {
     cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;
 }
 
+/// Bug Z5615. A `chown` changes the same time of a file. Beside a dark validator, a new life would stop payments.
+#[tokio::test]
+async fn upkeep_of_a_running_servers_files_is_no_restore() {
+    let (mut cluster, postgres) = anchored().await;
+    cluster.kill(&[3]);
+    let changed_at = || postgres.sql("SELECT (pg_stat_file('PG_VERSION')).change");
+    let before = changed_at();
+    let file = postgres.path("data/PG_VERSION");
+    eventually("a later second", async || {
+        let permissions = std::fs::metadata(&file).unwrap().permissions();
+        std::fs::set_permissions(&file, permissions).unwrap();
+        (changed_at() != before).then_some(())
+    })
+    .await;
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
+    assert!(!cluster.log(0).contains("the anchor has changed"));
+}
+
 #[tokio::test]
 async fn a_new_server_has_peers_asked() {
     let (mut cluster, mut postgres) = anchored().await;

@@ -13,7 +13,8 @@ impl Search<'_> {
     pub fn lodge(&self, state: &State, p: usize, next: &mut Vec<(Step, State)>) {
         let (me, case, all) = (&state.processes[p], self.case, &self.scenario.processes);
         let doubts = me.stage == Stage::Doubts || case.has(Flaw::LostCountsAsDoubter);
-        if !doubts || case.has_one_round() || me.lodged != 0 || me.heard != [0; SEATS] {
+        let may_lodge = doubts || case.has(Flaw::FewerVotersBesideEveryone);
+        if !may_lodge || case.has_one_round() || me.lodged != 0 || me.heard != [0; SEATS] {
             return;
         }
         let mut sets = vec![0u16];
@@ -39,10 +40,10 @@ impl Search<'_> {
                 .for_each(|q| lives[all[q].0] = all[q].1);
             let mut after = *state;
             for q in members().chain([p]) {
-                after.processes[q].floors = highest(state.processes[q].floors, lives);
+                self.raise(&mut after.processes[q], lives);
             }
             after.processes[p].lodged = set;
-            members().for_each(|q| {
+            members().filter(|_| !case.ties).for_each(|q| {
                 self.show(&mut after.processes[p], state.processes[q].floors[all[p].0])
             });
             let reported = members().try_fold(after, |state, q| self.report(&state, p, q));
@@ -55,12 +56,19 @@ impl Search<'_> {
         }
     }
 
-    /// For `NoJump`: a peer answers a claim with the floor that it had. Another store's claim, above this one's last life, ends any word.
+    fn raise(&self, process: &mut Process, lives: [Life; SEATS]) {
+        for seat in (0..SEATS).filter(|&it| self.case.ties && lives[it] > process.floors[it]) {
+            process.replaced[seat] = process.floors[seat];
+        }
+        process.floors = highest(process.floors, lives);
+    }
+
+    /// A peer answers a claim with the floor that it had. Another store's claim, above this one's last life, ends any word.
     fn show(&self, asker: &mut Process, floor: Life) {
         let is_foreign = |line: u8| {
             line != 0 && u32::from(floor) > line.trailing_zeros() && line & 1 << floor == 0
         };
-        if self.case.has(Flaw::NoJump) && is_foreign(asker.line) {
+        if (self.case.ties || self.case.has(Flaw::NoJump)) && is_foreign(asker.line) {
             (asker.line, asker.has_word) = (0, false);
         }
     }
@@ -110,7 +118,16 @@ impl Search<'_> {
             return None;
         }
         let mut after = *state;
-        after.processes[q].floors[seat] = peer.floors[seat].max(life);
+        let claim = std::array::from_fn(|it| if it == seat { life } else { 0 });
+        self.raise(&mut after.processes[q], claim);
+        let shown = match case.ties {
+            true => after.processes[q].replaced[seat],
+            false => peer.floors[seat],
+        };
+        // It has landed just above another store's claim, and so gives up its own.
+        if case.ties && state.processes[p].jumped_from_zero && (shown, life) == (1, 2) {
+            return None;
+        }
         if other == seat {
             after.processes[q] = Process {
                 stage: Stage::Dead,
@@ -118,7 +135,7 @@ impl Search<'_> {
             };
         }
         let asker = &mut after.processes[p];
-        self.show(asker, peer.floors[seat]);
+        self.show(asker, shown);
         asker.heard[other] = their_life + 1;
         asker.heard_voters |=
             u8::from(peer.stage == Stage::Votes || case.has(Flaw::CountsUnadmitted)) << other;
@@ -178,6 +195,13 @@ impl Search<'_> {
             if count(me.heard_voters) >= case.reports_needed() {
                 Some("by voters")
             } else if is_lodged
+                && case.has(Flaw::FewerVotersBesideEveryone)
+                && count(!0) >= everyone
+                && count(me.heard_voters) > 2 * case.f()
+            {
+                Some("by voters, beside everyone")
+            } else if is_lodged
+                && (me.stage == Stage::Doubts || case.has(Flaw::LostCountsAsDoubter))
                 && (!me.is_copy || case.has(Flaw::CopyCountsDoubters))
                 && count(!0) >= everyone
                 && count(!me.heard_lost) >= case.reports_needed()
@@ -200,13 +224,13 @@ impl Search<'_> {
                 } else {
                     me.told_locks
                 },
-            floors: if case.has(Flaw::AdoptsNoFloors) {
-                me.floors
-            } else {
-                floors
-            },
+            floors: me.floors,
+            replaced: me.replaced,
             ..Process::default()
         };
+        if !case.has(Flaw::AdoptsNoFloors) {
+            self.raise(&mut after.processes[p], floors);
+        }
         // The smaller count gets one more rule, without which even three lost disks in turn break it: a reporter's life is a floor.
         for other in (0..case.n).filter(|_| case.has(Flaw::OneReportFewer)) {
             let floor = &mut after.processes[p].floors[other];

@@ -57,8 +57,10 @@ pub enum Flaw {
     WordIgnoresTwins,
     /// The same, but the word ends if a peer shows the floor that it had.
     NoJump,
-    /// A jump has a fixed length. So two stores that jump from one floor share a counter, and the lower one's next life passes the other.
+    /// Jumps can [tie](Case::ties), and a report does not show the floor that the asker's claim replaced.
     JumpsTie,
+    /// A lost store may take both rounds, and count `2f + 1` voters once every seat has answered. That is below `r` among `3f + 2`.
+    FewerVotersBesideEveryone,
     /// The word that a disk has not gone back still counts once its store has a new key.
     NewKeyIsNoJump,
     /// A store whose files are copies may use count b.
@@ -86,6 +88,8 @@ pub struct Case {
     pub trust: bool,
     /// There is also a word that says only that this disk has not gone back. Twins may have voted, and may start at any time.
     pub word_is_of_disk: bool,
+    /// Two stores that jump from one floor may land so near that the lower one's next step passes the other.
+    pub ties: bool,
     /// A new key may start on its predecessor's store.
     pub keeps_store: bool,
     /// Whether a process may start in doubt on a disk that has gone back.
@@ -115,6 +119,7 @@ impl Case {
             lost_is_impaired: true,
             trust: false,
             word_is_of_disk: false,
+            ties: false,
             keeps_store: false,
             old_disks: true,
             copies: false,
@@ -164,6 +169,11 @@ impl Case {
         }
     }
 
+    /// The same, where jumps may tie.
+    pub fn tying(self) -> Self {
+        Self { ties: true, ..self }
+    }
+
     /// The same, with a read in place of the rival transfer.
     pub fn reads(self) -> Self {
         Self { read: true, ..self }
@@ -203,6 +213,10 @@ impl Case {
 
     pub(super) fn has_one_round(&self) -> bool {
         self.has(Flaw::OneRound) || self.has(Flaw::NoOneMoment)
+    }
+
+    pub(super) fn may_tie(&self) -> bool {
+        self.ties || self.has(Flaw::JumpsTie)
     }
 
     /// `r`.

@@ -51,7 +51,7 @@ impl Search<'_> {
                 &[],
             );
         }
-        let may_tie = self.case.has(Flaw::JumpsTie) && is_unheard(state, seat, 1);
+        let may_tie = self.case.may_tie() && is_unheard(state, seat, 1);
         let empty = |stage| Process {
             stage,
             jumped_from_zero: may_tie && stage == Stage::Lost,
@@ -89,6 +89,7 @@ impl Search<'_> {
                 is_copy,
                 locks,
                 floors,
+                replaced,
                 line,
                 ..
             } = state.processes[q];
@@ -109,6 +110,7 @@ impl Search<'_> {
                     is_copy,
                     locks,
                     floors,
+                    replaced,
                     line,
                     ..empty(stage)
                 },
@@ -126,7 +128,7 @@ impl Search<'_> {
         old + 1 == life
             || match self.case.flaw {
                 Some(Flaw::NoJump | Flaw::WordIgnoresTwins) => true,
-                Some(Flaw::JumpsTie) => {
+                _ if self.case.may_tie() => {
                     old + 2 == life && ties(q) && ties(q + 1) && is_unheard(state, seat, old + 1)
                 }
                 Some(Flaw::NewKeyIsNoJump) => life % 8 == 0,

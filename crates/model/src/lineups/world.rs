@@ -29,6 +29,8 @@ pub struct Process {
     /// A bit for each transfer.
     pub locks: u8,
     pub floors: [Life; SEATS],
+    /// For `ties`: the floors that those replaced.
+    pub replaced: [Life; SEATS],
     /// The life that reported for each seat, plus one.
     pub heard: [u8; SEATS],
     /// Of those seats: the ones that vote, that are lost, and that have a word as the asker does.
@@ -47,7 +49,7 @@ pub struct Process {
     /// For `OneRound`: the processes that began after its first question, and whether one of them has answered.
     pub late: u16,
     pub heard_late: bool,
-    /// For `JumpsTie`: its life is a jump from life 0.
+    /// For `ties`: its life is a jump from life 0.
     pub jumped_from_zero: bool,
 }
 
@@ -106,6 +108,7 @@ pub fn fingerprint(state: &State, count: usize) -> u128 {
             0,
         ]);
         mix(it.floors);
+        mix(it.replaced);
         mix(it.heard);
         mix(it.told_floors);
     }

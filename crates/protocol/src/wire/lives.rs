@@ -71,7 +71,7 @@ pub struct LifeReport {
     pub life: Life,
     /// Its stage.
     pub stage: LifeStage,
-    /// All its floors.
+    /// All its floors. In place of the asker's own claim, it has the one that this replaced, if any.
     pub floors: Claims,
     /// The last turn in which it has signed a ballot, or an earlier life may have.
     pub turn: u64,

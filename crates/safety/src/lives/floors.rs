@@ -13,6 +13,8 @@ pub(super) struct Floors(BTreeMap<ValidatorId, Floor>);
 #[derive(Debug)]
 struct Floor {
     claim: Signed<Life>,
+    /// The floor before. Without it, a claim would hide from its own store the rival that it has only just passed.
+    replaced: Option<Signed<Life>>,
     /// No lock that was taken after this can have had a vote under a lower life of that seat.
     risen_at: Instant,
 }
@@ -43,6 +45,24 @@ impl Safety {
         ))
     }
 
+    /// The same, but `seat` knows its own claim to `life`. So it is shown the one that this replaced.
+    pub(super) fn floors_for(&self, seat: ValidatorId, life: Life) -> Claims {
+        let mut floors = self.floors();
+        let is_own = |it: &&mut Signed<Life>| it.signer == seat && it.statement == life;
+        if let Some(own) = floors.0.iter_mut().find(is_own)
+            && let Some(replaced) = &self.lives.floors.0[&seat].replaced
+        {
+            *own = replaced.clone();
+        }
+        floors
+    }
+
+    /// The claims that floors have replaced. A replay must meet those first.
+    pub(super) fn replaced_floors(&self) -> Vec<Signed<Life>> {
+        let floors = self.lives.floors.0.values();
+        Vec::from_iter(floors.filter_map(|it| it.replaced.clone()))
+    }
+
     /// Raises a floor to a verified `claim`, if that is higher. One for its own seat may [end its life](Self::is_superseded).
     pub fn raise_floor(&mut self, now: Instant, claim: &Signed<Life>) {
         if !self.holds_seat(claim.signer, claim.statement.generation()) {
@@ -58,7 +78,17 @@ impl Safety {
     /// A replay passes zero for the time, as it does for the locks.
     pub(crate) fn set_floor(&mut self, risen_at: Instant, claim: Signed<Life>) {
         let floors = &mut self.lives.floors.0;
-        floors.insert(claim.signer, Floor { claim, risen_at });
+        let generation = claim.statement.generation();
+        let replaced = (floors.remove(&claim.signer)).and_then(|last| match last.claim == claim {
+            true => last.replaced,
+            false => Some(last.claim),
+        });
+        let floor = Floor {
+            replaced: replaced.filter(|it| it.statement.generation() == generation),
+            claim,
+            risen_at,
+        };
+        floors.insert(floor.claim.signer, floor);
     }
 
     /// Whether it may sign under `lineup`.

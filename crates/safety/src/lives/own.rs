@@ -8,6 +8,10 @@
 //! far above all that it was shown. So a standby's life outranks every step of the store that it replaced, and that store can pass
 //! it only by jumping in turn. An operator's word that the disk has not gone back counts only if there has been no such jump.
 //! After one it takes the stronger word, that no other process has voted.
+//!
+//! Two stores that jump at once can land near each other. If both are admitted, an honest peer reported to the lower one first. So a
+//! report shows the floor that the asker's claim replaced, and a jump that has landed near that is made again. A peer forgets that
+//! floor if it loses its store meanwhile (bug KN2).
 
 use crate::{
     Instant, LifeState, LogIndex, Now, Record, Safety, WallTime, Word,
@@ -23,6 +27,8 @@ use std::ops::Range;
 /// about once in 2¹⁶. A key has room for about 2,700 jumps.
 const STEP: Range<u64> = 1..1 << 28;
 const JUMP: Range<u64> = 1 << 44..1 << 45;
+/// This is thousands of steps. A store takes each after it has heard a quorum, so it learns of a rival long before.
+const NEAR: u64 = 1 << 40;
 
 /// Version 1 of the rules named feeds by times, and its voters took names below this as they left it. Every new life is above those.
 pub(super) const FIRST_LIFE: u64 = 1 << 42;
@@ -209,6 +215,12 @@ impl Safety {
         if life <= self.admitted_life() || self.lives.own.state.claimed.contains(&life) {
             return false;
         }
+        let above = |it: &Signed<Life>| u64::from(it.statement).checked_sub(life.into());
+        let is_near = (self.lives.own.claim.as_ref().and_then(above)).is_some_and(|it| it < NEAR);
+        if is_near && self.lives.own.state.descent != Descent::Direct {
+            self.must_jump();
+            self.drop_claim();
+        }
         self.break_descent();
         let is_higher = life > self.latest_life();
         if is_higher && self.lives.own.claim.is_some() {
@@ -274,17 +286,27 @@ impl Safety {
         }
     }
 
+    fn highest_life(&self) -> Life {
+        let signed_in = self.position().incarnation.max(FIRST_LIFE);
+        let signed_in = Life::try_from(signed_in).unwrap_or_default();
+        self.latest_life().max(self.floor(self.me)).max(signed_in)
+    }
+
+    /// Whether its key has room for another jump.
+    pub fn has_lives_left(&self) -> bool {
+        Life::new(self.generation, self.highest_life().number() + JUMP.end).is_some()
+    }
+
+    /// How many lives this store has claimed since it was last admitted.
+    pub fn claims_in_vain(&self) -> usize {
+        self.lives.own.state.claimed.len()
+    }
+
     /// Logs a claim to a life above all that it knows of its seat. It makes none if the key has no life left, or no seat.
     pub fn claim_life(&mut self) {
         assert!(self.life().is_none());
-        let signed_in = self.position().incarnation.max(FIRST_LIFE);
-        let signed_in = Life::try_from(signed_in).unwrap_or_default();
-        let highest = self.latest_life().max(self.floor(self.me)).max(signed_in);
-        let jumps = match self.lives.own.state.descent {
-            Descent::Direct => false,
-            Descent::MustJump => true,
-            Descent::Jumped => highest > self.latest_life(),
-        };
+        let highest = self.highest_life();
+        let jumps = self.lives.own.state.descent != Descent::Direct;
 
         let own = &mut self.lives.own;
         let number = highest.number() + own.draw(if jumps { JUMP } else { STEP });

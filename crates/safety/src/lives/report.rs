@@ -33,7 +33,7 @@ impl Safety {
         Ok(self.wal.hold(LifeReport {
             life: own,
             stage: self.stage_for_peers(),
-            floors: self.floors(),
+            floors: self.floors_for(asker, life),
             turn: self.closed_turn().max(self.last_ballot_turn()),
             roster: self.rosters.latest().cloned(),
             page: Report {
@@ -43,6 +43,14 @@ impl Safety {
                 yours: None,
             },
         }))
+    }
+
+    /// Whether a report to `asker` would list any lock.
+    pub fn has_locks_to_report(&mut self, asker: ValidatorId) -> bool {
+        !(self
+            .locks
+            .page_taken_by(self.floor_risen_at(asker), None, 1))
+        .is_empty()
     }
 
     /// It backs or commits to no draft in this turn, or an earlier one, since a former life may have.

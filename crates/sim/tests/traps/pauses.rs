@@ -540,3 +540,24 @@ fn our_own_pause_is_no_silence_of_a_witness() {
     cluster.heal();
     assert!(cluster.run_until(5_000, is_cleared));
 }
+
+/// Bug Z7002. It cannot reach its peers, and its ledger lacks a payment that it has shown.
+#[test]
+fn a_snapshot_shows_no_account_until_its_peers_have_answered() {
+    let (mut cluster, _) = resumed(|cluster| cluster.run(60_000));
+    let bob = cluster.founding.address(BOB);
+    for request in [Request::AccountInfo(bob), Request::Lanes(bob)] {
+        let refusal = Reply::Rejected(lantern_protocol::wire::RequestError::NotReady);
+        assert_eq!(cluster.ask(0, request), Some(refusal));
+    }
+    assert!(cluster.validator(0).may_be_a_snapshot());
+}
+
+#[test]
+fn an_anchored_one_knows_that_it_may_be_one_until_its_anchor_has_answered() {
+    let mut cluster = super::anchors::anchored();
+    cluster.pause(0, 20_000);
+    assert!(cluster.run_until(21_000, |it| it.validator(0).may_be_a_snapshot()));
+    assert!(cluster.run_until(5_000, |it| !it.validator(0).may_be_a_snapshot()));
+    bob_pays(&mut cluster, HONEST);
+}

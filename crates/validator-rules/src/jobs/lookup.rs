@@ -46,6 +46,14 @@ pub(crate) struct Stretch {
 }
 
 impl Lookup {
+    /// If it is for entries: the record of the first.
+    pub fn first_entry(&self) -> Option<LogIndex> {
+        match self {
+            Self::Entries(indexes, _) => indexes.first().copied(),
+            _ => None,
+        }
+    }
+
     pub fn run(self, network: &Network, disk: &dyn Disk) -> Reply {
         let not_kept = Reply::Rejected(RequestError::NotKept);
         match self {

@@ -77,6 +77,10 @@ impl Replica {
         sign
     }
 
+    pub fn has_locks_to_report(&mut self, asker: ValidatorId) -> bool {
+        self.safety.has_locks_to_report(asker)
+    }
+
     pub fn report_to_life(
         &mut self,
         asker: ValidatorId,

@@ -3,6 +3,7 @@
 use crate::{
     follow::Follower,
     interface::Audience,
+    lives::Waits,
     net::Net,
     replica::Replica,
     tuning::{ANSWER_TIMEOUT, rejoin::REPORT_INTERVAL},
@@ -21,6 +22,8 @@ pub(super) struct Peer {
     /// The id under which that awaits an answer, and since when. One that is sent again keeps those, so a slow answer still counts.
     awaited: Option<(u64, Instant)>,
     survey_at: Instant,
+    /// When that lodging was first sent.
+    lodged_at: Instant,
     /// When the last break was. Peers hang up on a process that is paused, so its first questions are lost with those links.
     break_at: Option<Instant>,
     /// Its stage and its claim, by its latest survey.
@@ -79,6 +82,7 @@ impl Peer {
         if self.lodging != *lodging {
             // A claim's grace begins only when it arrives.
             (self.lodging, self.awaited, self.survey_at) = (lodging.clone(), None, now);
+            self.lodged_at = now;
         }
         if now >= self.survey_at {
             let since_break = self.break_at.map_or(FIRST_RETRY, |at| now - at);
@@ -164,7 +168,13 @@ impl Peer {
             (Gathering::Asking(question, id), _)
                 if now >= self.report_at && !net.is_unread(peer, *id) =>
             {
-                self.report_at = now + FIRST_RETRY;
+                // It is asked more often just as its grace ends.
+                let waits = Waits::of(replica);
+                let due_at = self.lodged_at + waits.grace + REPORT_INTERVAL / 2;
+                self.report_at = match now < due_at + waits.beat {
+                    true => due_at.clamp(now + REPORT_INTERVAL * 2, now + FIRST_RETRY),
+                    false => now + FIRST_RETRY,
+                };
                 net.ask(replica, Audience::One(peer), *id, question.request());
             }
             _ => {}
