@@ -62,3 +62,5 @@ Counted twice, those took from 84% of its budget to well over twice it. Checkpoi
 **What a user can do.** Raise `disk_budget_mib`, and enlarge the file system.
 
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof says nothing of avoiding that state, and overlooks that a lock could be made smaller without being dropped.
+
+[A later reader](../runs/second-readings-of-0.4.0.md#four-proofs), also a model, refused it too: a design with room for one lock of each account never reaches that state.

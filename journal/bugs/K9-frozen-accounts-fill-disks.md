@@ -43,3 +43,5 @@ Point 3 shows only that the set of recipients must be kept, and for those that h
 **What is left.** Whoever gives up about two million reserves can fill every disk with locks that never settle, and then nobody votes. No fix is possible: only the price can change.
 
 **What a user can do.** Choose the reserve with care, watch `lantern_validator_lock_bytes`, and raise the budget.
+
+A model that [read the proof](../runs/second-readings-of-0.4.0.md#four-proofs) refused it: the supply bounds the accounts, and another design could keep room for one lock of each.

@@ -1,6 +1,6 @@
 # KN7: One reboot and one lost disk among four wait for an operator, though all answer
 
-> 2027-01-10, `6b8a55a2`. Rank 2. **A limit, by the proof below, which awaits a second reader.**
+> 2027-01-10, `6b8a55a2`. Rank 2. **A limit, by the proof below.** A second reader, a model, [accepted it, with flaws](../runs/second-readings-of-0.4.0.md#four-proofs).
 
 **Found by** a model that read the journal and the code of 0.3.0, and ran nothing.
 

@@ -24,3 +24,5 @@
 **Test.** `client/tests/sdk/markers.rs`, and `two_keyrings_take_no_one_transfer…` in `keyrings.rs`.
 
 **TypeScript** has no ids, so it never had this. A payment there is an order, which its bytes tell, or has a nonce, or follows a random marker. `twins.test.ts` races two devices on each.
+
+**A second reader,** a model, [found no edited copy of the tester's script](../runs/second-readings-of-0.4.0.md#changed-tests), and the original no longer runs to its end.

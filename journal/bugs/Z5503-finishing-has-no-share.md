@@ -14,3 +14,5 @@ That work fell from 13 to 24% of the thread to 7 to 12%. **No gain in p99 was sh
 **The cost.** A transfer that only slow validators hold, and that no read waits for, takes up to a second longer. If all that hold a flood have a backlog, it is finished at a fiftieth of their payments, or 640 a second if that is more.
 
 **The tests** are in `sim/tests/traps/finishing_share.rs`. The three of a slow holder or collector fail without the share.
+
+**A second reader,** a model, [refused it as it stands](../runs/second-readings-of-0.4.0.md#finishings-share). It is safe, but 30,000 abandoned transfers at one slow holder took 39 s in the simulator, which breaks D5.

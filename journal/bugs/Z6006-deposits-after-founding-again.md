@@ -17,3 +17,5 @@ A new inbox begins with the former network's held and unscreened deposits. Each 
 **What it cost.** Ids on other networks are unchanged. A Rust program must use `Deposit::id`. A carried deposit's receipt stays in the old inbox.
 
 **Its test** is in [`founded_again.rs`](../../crates/cli/tests/founded_again.rs).
+
+**A second reader,** a model, [found the edited copy of the tester's script as strict](../runs/second-readings-of-0.4.0.md#changed-tests).

@@ -38,3 +38,5 @@ To prefer older or richer accounts would do the same, since the flood's may be a
 **What a user can do.** Get a token from a gateway's operator. Operators should list their gateways at validators.
 
 U42, and what is left of J8, are cases of this.
+
+A model that [read the proof](../runs/second-readings-of-0.4.0.md#four-proofs) refused it, but for the 30 s: to serve accounts in turn would give a longer bound.

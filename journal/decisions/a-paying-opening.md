@@ -1,6 +1,6 @@
 # A paying opening
 
-> 2027-01-10, `7632d766`. **Modelled, and not built.** No second reader has attacked it yet. A model wrote this page.
+> 2027-01-10, `7632d766`. **Modelled, and not built.** A model wrote this page. Another [accepted its advice](../runs/second-readings-of-0.4.0.md#a-paying-opening), but found that `next` differs with the order of certificates, so ledgers still split.
 
 When a key signs twice for a slot, a thaw [holds the money for good](held-money.md), and no design can give it back. But it could be paid to the payees, with no consensus. The sketch was:
 
