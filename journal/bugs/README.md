@@ -1170,6 +1170,6 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7446](Z7446-a-fast-clock-stops-screened-deposits.md) | 2 | A fast clock stops screened deposits, after it is mended too | Fixed |
 | [Z7440](Z7440-an-unticked-status-is-paid.md) | 1 | A payout pays a row whose status is `[ ] Approved` or `Approved?` | Fixed |
 | [Z7441](Z7441-ignoring-a-number-ignores-a-checkbox.md) | 1 | `--ignore-column 'Paid #'` also ignores `Paid?` | Fixed |
-| [Z7670](Z7670-a-forged-checkpoint-makes-money.md) | 2 | Retired keys and one liar can make money, and stop every validator | Open |
+| [Z7670](Z7670-a-forged-checkpoint-makes-money.md) | 2 | Retired keys and one liar can make money, and stop every validator | Partly fixed |
 | [Z7690](Z7690-the-lab-runs-out-of-files.md) | 3 | The lab runs out of files, and cannot judge a run that has stalled | Fixed |
 | [Z7691](Z7691-a-recovery-is-slower-than-0.2.0s.md) | 3 | A plain recovery takes 10 s, where that of 0.2.0 took 7 | Partly fixed |

@@ -11,7 +11,7 @@ We tried two cures, each in a model and against the real rules. One would ship o
 | The signature, from a validator's own locks | No theft by an entry | A newcomer cannot vote | No |
 | The signature, from any peer | No theft by an entry | A true receipt can be refused for ever | No |
 | The signature, in every receipt | No theft by an entry. Any sender can spend any slot twice | No receipt so far has one | No |
-| [Two checks on checkpoints](#smaller-steps) | No money is made. Theft is as before | Nothing changes | Waits for a reader and a tester |
+| [Two checks on checkpoints](#smaller-steps) | No money is made. Theft is as before | Nothing changes | Built |
 
 The code is the commit "Try the seal and the sender's signature", which the next one takes out. [The patch](sealing-trials.patch) is the same. Its tests are `seals` in `crates/model`, which takes 10 minutes on six cores and over 7 GB, and `seals::` among the simulator's traps, which takes 2 s.
 
@@ -131,7 +131,7 @@ And no form touches checkpoints: with signatures demanded, a forged one still ga
 
 | Step | What it takes from retired keys | With no leak | Outcome |
 |---|---|---|---|
-| Pass over a checkpoint whose committee is earlier than that of one's own | Rewriting the ledger of a validator that has a later committee's checkpoint | Checkpoints form a chain in the order of committees, so such a one is never larger, and was never installed | Waits for a reader and a tester |
+| Pass over a checkpoint whose committee is earlier than that of one's own | Rewriting the ledger of a validator that has a later committee's checkpoint | Checkpoints form a chain in the order of committees, so such a one is never larger, and was never installed | [Built](../bugs/Z7670-a-forged-checkpoint-makes-money.md) |
 | Refuse a checkpoint whose rows do not add up to the supply | Making money, at any validator | Every honest signer has checked that sum | The same |
 | Refuse a closed committee's receipt if the log shows another transfer in its slot | A false `Settled`, while the slot is remembered | A lookup on disk for each old delivery, which anyone can ask for | Not built. It stops no payment, and a read already shows the lack |
 | Refuse a closed committee's entry once a later one has a checkpoint | Theft | A hidden receipt is never paid | No |

@@ -79,7 +79,7 @@ pub enum Event {
     Installed,
     /// It fetched one that its ledger held already, and so only moved its snapshot.
     Rebased,
-    /// It fetched one that lacks transfers of its own checkpoint, and refused it.
+    /// It fetched one that lacks transfers of its own checkpoint, or does not add up to the supply, and refused it.
     Forked,
 }
 

@@ -137,13 +137,23 @@ fn forge(
     Cluster::receipt(batch, 0, &votes)
 }
 
-/// The seats of `HONEST` have new keys, which have made a checkpoint.
-fn with_three_new_keys() -> Cluster {
+/// The seats of `HONEST` have new keys, which have made no checkpoint.
+fn with_no_new_checkpoint() -> Cluster {
     let mut cluster = of_four();
     for &seat in HONEST {
         replace(&mut cluster, &[seat], ALL);
         succeeds(&mut cluster, seat);
     }
+    assert!(
+        ALL.iter()
+            .all(|&id| cluster.validator(id).snapshot().is_none())
+    );
+    cluster
+}
+
+/// The same, once they have made one.
+fn with_three_new_keys() -> Cluster {
+    let mut cluster = with_no_new_checkpoint();
     prune(&mut cluster, ALL, 1);
     cluster
 }
@@ -164,15 +174,19 @@ fn a_quorum_of_retired_keys_moves_no_money() {
     assert_eq!(balance, 100, "retired keys have spent Alice's money");
 }
 
-/// A liar in office shows a checkpoint that the founders' keys of `HONEST` have signed, in which Rival has been `given` more.
-/// It has many more transfers than the true one, and serves its blobs.
-fn show_forged_checkpoint(cluster: &mut Cluster, given: u64) {
+/// A liar in office shows a checkpoint that the founders' keys of `HONEST` have signed, in which Rival has all of Alice's
+/// money, and so much that is `made` up. It has many more transfers than the true one. The liar serves its blobs.
+fn show_forged_checkpoint(cluster: &mut Cluster, made: u64) {
     let network = cluster.founding.network.clone();
     let mut rows = Vec::from_iter(cluster.validator(LIAR).accounts().copied());
+    let alice = cluster.founding.address(ALICE);
+    let taken = rows.iter_mut().find(|row| row.address == alice).unwrap();
+    taken.debited = taken.balance.into();
+    let taken = std::mem::take(&mut taken.balance);
     rows.push(Account {
         address: cluster.founding.address(RIVAL),
         next: 1_000,
-        balance: given,
+        balance: taken + made,
         debited: 0,
     });
     rows.sort_by_key(|row| row.address);
@@ -239,15 +253,56 @@ impl Machine for Showing {
     }
 }
 
-/// Bug Z7670. One key in office lies.
+#[track_caller]
+fn rival_gets_nothing(cluster: &mut Cluster) {
+    cluster.run(10_000);
+    for &id in HONEST {
+        let balance = cluster.account(id, RIVAL).balance;
+        assert_eq!(balance, 0, "a forged checkpoint is installed");
+    }
+    prune(cluster, HONEST, 1);
+    assert_eq!(cluster.violations(), [""; 0]);
+}
+
+/// Bug Z7670.
 #[test]
-#[should_panic(expected = "retired keys have made money")]
 fn a_quorum_of_retired_keys_and_a_liar_make_no_money() {
-    let mut cluster = with_three_new_keys();
+    let mut cluster = with_no_new_checkpoint();
     show_forged_checkpoint(&mut cluster, 1_000_000);
-    cluster.run(5_000);
-    let balance = cluster.read(RIVAL, HONEST).unwrap().amount;
-    assert_eq!(balance, 0, "retired keys have made money");
+    rival_gets_nothing(&mut cluster);
+}
+
+/// Bug Z7670.
+#[test]
+fn an_earlier_committees_checkpoint_replaces_no_later_ones() {
+    let mut cluster = with_three_new_keys();
+    show_forged_checkpoint(&mut cluster, 0);
+    rival_gets_nothing(&mut cluster);
+    cluster.crash(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    rival_gets_nothing(&mut cluster);
+}
+
+/// Bug Z4804.
+#[test]
+#[should_panic(expected = "a forged checkpoint is installed")]
+fn nor_does_it_replace_the_genesis() {
+    let mut cluster = with_no_new_checkpoint();
+    show_forged_checkpoint(&mut cluster, 0);
+    rival_gets_nothing(&mut cluster);
+}
+
+/// Until the new keys make a checkpoint, a newcomer needs the old ones'.
+#[test]
+fn a_newcomer_installs_a_closed_committees_true_checkpoint() {
+    let mut cluster = of_four();
+    prune(&mut cluster, ALL, 6);
+    replace(&mut cluster, &[0], ALL);
+    succeeds(&mut cluster, 0);
+    let snapshot = cluster.validator(0).snapshot().unwrap();
+    assert_eq!(snapshot.checkpoint.claim.lineup.committee, 0);
+    assert_eq!(cluster.account(0, BOB), cluster.account(1, BOB));
 }
 
 /// The true receipt of a slot, and a second one. The liar has put by the vote of an honest validator for the loser. Then one key

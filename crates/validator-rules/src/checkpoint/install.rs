@@ -365,8 +365,9 @@ fn is_far_behind(replica: &Replica, checkpoint: &Checkpoint) -> bool {
     let lacking = state
         .transfers
         .saturating_sub(replica.safety().ledger().transfers());
-    let cost = (state.accounts * ACCOUNT_BYTES).max(log_share(replica, WORTHWHILE_LOG_PERCENT));
-    lacking * Transfer::SIZE as u64 > cost
+    let bytes = state.accounts.saturating_mul(ACCOUNT_BYTES);
+    let cost = bytes.max(log_share(replica, WORTHWHILE_LOG_PERCENT));
+    lacking.saturating_mul(Transfer::SIZE as u64) > cost
 }
 
 /// A job for the `reconciler`'s next step, with the next shards of the ledger, and whether it must wait for a sync.

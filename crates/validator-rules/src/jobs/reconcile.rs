@@ -66,7 +66,7 @@ pub(crate) enum Reconciled {
     },
     /// A blob was damaged since it was stored.
     Lost,
-    /// It lacks transfers that our own checkpoint has.
+    /// It lacks transfers that our own checkpoint has, or does not add up to the supply.
     Forked,
 }
 
@@ -115,6 +115,10 @@ impl Reconciler {
     ) -> Reconciled {
         if self.next_shard() < SHARDS {
             return self.compare(&ours, disk);
+        }
+        // Every honest signer has checked this, but retired keys can sign anything.
+        if self.theirs.supply != network.genesis().supply.into() {
+            return Reconciled::Forked;
         }
 
         if let Some((_, from)) = self.private.take() {

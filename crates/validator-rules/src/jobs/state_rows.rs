@@ -12,6 +12,8 @@ pub(super) struct StateRows {
     /// The chunks that are yet to be read, once the manifest has been.
     unread: Option<VecDeque<Digest>>,
     chunks: Vec<Vec<Account>>,
+    /// The sum of the balances that have been read.
+    pub supply: u128,
 }
 
 impl StateRows {
@@ -20,6 +22,7 @@ impl StateRows {
             manifest,
             unread: None,
             chunks: Vec::new(),
+            supply: 0,
         }
     }
 
@@ -33,7 +36,9 @@ impl StateRows {
             let names = Vec::from_iter(unread.drain(..unread.len().min(SIDE_BY_SIDE)));
             let read = |nth, disk: &dyn Disk| decode_chunk(&disk.blob(&names[nth])?).ok();
             for chunk in side_by_side(disk, names.len(), read) {
-                self.chunks.push(chunk?);
+                let chunk = chunk?;
+                self.supply += (chunk.iter().map(|row| u128::from(row.balance))).sum::<u128>();
+                self.chunks.push(chunk);
             }
         }
         Some(())
