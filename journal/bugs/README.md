@@ -1067,6 +1067,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7621](Z7621-a-lost-receipt-stops-a-keyring.md) | 2 | One lost receipt leaves a whole keyring unsure | Fixed |
 | [Z7622](Z7622-a-slow-question-stops-other-accounts.md) | 2 | One deposit for which the hook times out stops other accounts' payments | Fixed |
 | [Z7624](Z7624-a-deposit-link-after-a-reference.md) | 3 | After `pay --reference`, that deposit link is refused for the same amount | Fixed |
+| [Z7560](Z7560-a-share-that-never-ends.md) | 2 | Finishing's share keeps a flood waiting for over 30 s | Fixed |
 | [Z7121](Z7121-what-a-new-founding-still-forgets.md) | 1 | After founding again, a shop forgets its keys and holds, and so does a new folder | Partly fixed |
 | [Z7000](Z7000-two-snapshots-clear-each-other.md) | 1 | Two resumed snapshots clear each other | Partly fixed |
 | [Z7090](Z7090-an-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot whose anchor is silent clears one that has none | Fixed |

@@ -15,4 +15,4 @@ That work fell from 13 to 24% of the thread to 7 to 12%. **No gain in p99 was sh
 
 **The tests** are in `sim/tests/traps/finishing_share.rs`. The three of a slow holder or collector fail without the share.
 
-**A second reader,** a model, [refused it as it stands](../runs/second-readings-of-0.4.0.md#finishings-share). It is safe, but 30,000 abandoned transfers at one slow holder took 39 s in the simulator, which breaks D5.
+**A second reader,** a model, [refused it as it stands](../runs/second-readings-of-0.4.0.md#finishings-share). It is safe, but 30,000 abandoned transfers at one slow holder took 39 s in the simulator, which breaks D5. That is [Z7560](Z7560-a-share-that-never-ends.md), and is fixed.

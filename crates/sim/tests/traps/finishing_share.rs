@@ -67,6 +67,24 @@ fn a_long_run_is_finished_though_all_are_slow() {
     time_to_settle(&mut cluster, 300);
 }
 
+/// Bug Z7560.
+#[test]
+fn a_flood_is_finished_in_time_however_long_its_holders_are_slow() {
+    for slow in [HONEST, &[0]] {
+        let mut cluster = with_slow(slow, 50);
+        for first in (0..SENDERS).step_by(100) {
+            let slots = (first..first + 100).flat_map(|id| (0..30).map(move |nth| (id, nth)));
+            let pay = |(sender, nth)| cluster.founding.transfer(sender, nth, sender, 1);
+            let batch = cluster.batch(&Vec::from_iter(slots.map(pay)));
+            cluster.vote(0, &batch).unwrap();
+        }
+        let began = cluster.now();
+        cluster.run_until(60_000, |it| it.validator(0).status().settled == 30_000);
+        let took = cluster.now() - began;
+        assert!(took < 15_000, "it took {took} ms");
+    }
+}
+
 #[test]
 fn a_hand_over_that_waited_in_a_liars_queue_settles_nothing() {
     let settled = [5_000, 11_000].map(|age| {

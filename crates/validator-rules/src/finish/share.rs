@@ -4,16 +4,20 @@
 //! here has other holders, and each period has another collector. So while gateways' messages wait, it lets other holders go first,
 //! and takes little of what it is handed. What is left, it does in proportion to the payments that it settles.
 //!
-//! That is never nothing, since all may be short of time, and it may be the only holder.
+//! That is never nothing, since all may be short of time, and it may be the only holder. And it is for dips alone: in a lasting
+//! shortage it holds for one period in four, so that a flood is still finished in time.
 
 use crate::{
     replica::Replica,
     tuning::{
-        finish::{LEAST_SHARE, SETTLED_PER_FINISHED, SHORT_OF_TIME_AT, SHORT_OF_TIME_FOR},
+        finish::{
+            LEAST_SHARE, LONGEST_DIP, PERIOD, PERIODS_PER_SHARED, SETTLED_PER_FINISHED,
+            SHORT_OF_TIME_AT, SHORT_OF_TIME_FOR,
+        },
         replica::PROMPT_CERTIFICATE,
     },
 };
-use lantern_core::PROMPT;
+use lantern_core::{PROMPT, RateLimit};
 use lantern_safety::{Duration, Instant};
 
 #[derive(Debug, Default)]
@@ -23,6 +27,8 @@ pub(super) struct Share {
     is_short_until: Instant,
     /// The most transfers that this period may take on, if we are short of time.
     limit: Option<usize>,
+    /// The time for which there has been a limit, beyond its part of all time.
+    limited: RateLimit<1>,
 }
 
 impl Share {
@@ -33,7 +39,12 @@ impl Share {
         if replica.queue_delay() >= SHORT_OF_TIME_AT {
             self.is_short_until = now + SHORT_OF_TIME_FOR;
         }
-        self.limit = (now < self.is_short_until).then_some(LEAST_SHARE.max(earned as usize));
+        let is_dip = (self.limited).allows(now, LONGEST_DIP * (PERIODS_PER_SHARED - 1));
+        let is_limited = now < self.is_short_until && is_dip;
+        if is_limited {
+            self.limited.charge(now, PERIOD.0 * PERIODS_PER_SHARED);
+        }
+        self.limit = is_limited.then_some(LEAST_SHARE.max(earned as usize));
     }
 
     /// How much longer than other holders we wait at least, so that they see to what we both hold. A read cuts that short.
