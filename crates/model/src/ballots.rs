@@ -17,7 +17,7 @@ const OUT: u8 = 7;
 pub enum Flaw {
     /// A new life does not take on the latest bond in its reports.
     AdoptsNoBond,
-    /// A new life signs in a turn that a reporter has signed in.
+    /// A new life signs in a turn that a reporter has signed in, as it can if most clocks have gone back to before that.
     AdoptsNoTurn,
     /// A ballot's lineup need not pass the floors.
     BallotsIgnoreFloors,

@@ -25,6 +25,10 @@
 //! turn, and reported. It committed before its floor rose, so its report carried that bond or a later proof. The report counts
 //! only once we hold as much.
 //!
+//! A liar can report any turn, and no count can tell it from the one honest witness of that turn. So a turn is closed only
+//! [as far as clocks have got](Safety::limit_closed_turn). That is the one place where this rests on them: a forgotten ballot could count in a
+//! later turn only if the clocks of `f + 1` honest validators had reached it, and all but `f` of the honest ones were now behind it.
+//!
 //! # Why it cannot get stuck
 //!
 //! Everyone can back the draft of the latest bond. So once the operators of a quorum approve that, it is final within a turn.
@@ -124,7 +128,22 @@ impl Safety {
         let turn = ballot.turn;
         let rises = self.ballots.signed.allow(ballot, self.turn_at(now));
         let is_open = ballot.step == Step::Open || turn > self.closed_turn();
-        rises && is_open && self.check_time(now, self.start_of(turn)).is_ok()
+        // A bond shows that a quorum's clocks have reached its turn. If they were fast, no later bond can come to replace it.
+        let (is_due, time) = match ballot.step {
+            Step::Commit => (
+                self.ballots.cast.get(&Step::Commit) != Some(&ballot),
+                self.start_of(turn).min(now),
+            ),
+            _ => (true, self.start_of(turn)),
+        };
+        rises && is_open && is_due && self.check_time(now, time).is_ok()
+    }
+
+    /// Reopens the turns in which no draft can have a bond, since no `f + 1` clocks have yet passed `latest`.
+    pub fn limit_closed_turn(&mut self, latest: WallTime) {
+        // Δ for how far clocks may differ, and as much again in hand.
+        let ahead = 2 * self.network.parameters().skew_ms;
+        self.reopen_turns_after(self.turn_at(WallTime(latest.0.saturating_add(ahead))));
     }
 
     /// The turn of the highest ballot that it has logged.
@@ -217,7 +236,9 @@ impl Safety {
         let is_newer = |kept: &Signed<Ballot>| {
             kept.statement.turn > ballot.turn && self.start_of(kept.statement.turn).0 <= latest
         };
-        if self.start_of(ballot.turn).0 > latest
+        let is_of_bond =
+            |bond: &ProvedRoster| ballot.step == Step::Commit && bond.turn == ballot.turn;
+        if (self.start_of(ballot.turn).0 > latest && !self.rosters.next().is_some_and(is_of_bond))
             || self.ballots.heard.get(&place).is_some_and(is_newer)
         {
             return;

@@ -22,6 +22,7 @@ impl ClockPolls {
         let now = replica.now().steady;
         let is_urgent = !replica.is_voting()
             || !replica.is_clock_limited()
+            || replica.has_closed_the_future()
             || replica.now().wall < replica.own_clock();
         let interval = if is_urgent {
             FIRST_RETRY

@@ -417,13 +417,17 @@ impl Safety {
                 self.admit_life(now, turn);
                 return true;
             }
-            Some(turn) if turn < self.closed_turn() => {
-                self.lives.own.state.closed_turn = turn;
-                self.log_life();
-            }
-            _ => {}
+            Some(turn) => self.reopen_turns_after(turn),
+            None => {}
         }
         false
+    }
+
+    pub(crate) fn reopen_turns_after(&mut self, turn: u64) {
+        if turn < self.closed_turn() {
+            self.lives.own.state.closed_turn = turn;
+            self.log_life();
+        }
     }
 
     /// Count a.

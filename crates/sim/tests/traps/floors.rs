@@ -7,7 +7,7 @@ use super::{
 };
 use lantern_protocol::{
     Lineup, Step,
-    wire::{Claims, Reply, Request, RequestError},
+    wire::{Claims, Phase, Reply, Request, RequestError},
 };
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 
@@ -201,13 +201,7 @@ fn a_new_life_backs_no_rival_in_a_turn_that_the_old_one_signed_in() {
 }
 
 /// Of seven, validator 1 is cut off until the new life has been admitted with the liar's report.
-#[test]
-fn a_report_from_a_future_turn_holds_up_only_ballots_and_only_until_a_count_without_it() {
-    let parameters = Parameters {
-        checkpoint_turn_ms: TURN,
-        ..Parameters::default()
-    };
-    let mut cluster = Cluster::new(Founding::new(7, &[100, 100], parameters));
+fn reports_the_last_turn(cluster: &mut Cluster) {
     cluster.wrap(LIAR, |inner| {
         Editor::wrap(inner, |reply| {
             if let Reply::LifeReport(report) = reply {
@@ -215,21 +209,115 @@ fn a_report_from_a_future_turn_holds_up_only_ballots_and_only_until_a_count_with
             }
         })
     });
+}
+
+fn with_short_turns(size: usize) -> Cluster {
+    let parameters = Parameters {
+        checkpoint_turn_ms: TURN,
+        ..Parameters::default()
+    };
+    Cluster::new(Founding::new(size, &[100, 100], parameters))
+}
+
+#[track_caller]
+fn opens_among(cluster: &mut Cluster, operators: &[ValidatorId]) {
+    let draft = cluster.draft(0, 1);
+    (operators.iter()).for_each(|&id| cluster.approve(id, Some(&draft)));
+    assert!(cluster.run_until(10 * TURN, |it| it.rosters(2).id() == draft.id()));
+    assert_eq!(cluster.violations(), [""; 0]);
+}
+
+#[test]
+fn a_report_from_a_future_turn_holds_up_nothing_though_no_count_can_do_without_it() {
+    let mut cluster = with_short_turns(7);
+    reports_the_last_turn(&mut cluster);
     cluster.cut(0, 1);
     recovers(&mut cluster, 0);
     cluster.crash(0);
     cluster.start(0);
     joins(&mut cluster, 0);
     bob_pays(&mut cluster, &[0, 2, 4, 5, 6]);
+    opens_among(&mut cluster, &[0, 2, 4, 5, 6]);
+}
 
+/// Bug Z5100.
+#[test]
+fn among_four_the_honest_can_replace_a_liar_that_reports_the_last_turn() {
+    let mut cluster = with_short_turns(4);
+    reports_the_last_turn(&mut cluster);
+    for id in [0, 1, 0] {
+        recovers(&mut cluster, id);
+    }
+    opens_among(&mut cluster, HONEST);
+}
+
+/// The liar's clock and the new life's are a day slow, and it cannot hear the third once it votes.
+#[test]
+fn slow_clocks_reopen_no_turn_that_a_former_life_has_signed_in() {
+    let mut cluster = with_short_turns(4);
+    ALL.iter().for_each(|&id| cluster.skew(id, 86_400_000));
+    cluster.run(2 * TURN);
     let draft = cluster.draft(0, 1);
-    [0, 2, 4, 5, 6]
+    [0, 1]
         .into_iter()
         .for_each(|id| cluster.approve(id, Some(&draft)));
-    let is_open = |it: &Cluster| it.rosters(2).id() == draft.id();
-    assert!(!cluster.run_until(10 * TURN, is_open));
-    cluster.heal();
-    assert!(cluster.run_until(10 * TURN, is_open));
+    cluster.run(2 * TURN);
+    let signed_in = cluster.time(1).wall / TURN - 1;
+    [0, 1].into_iter().for_each(|id| cluster.approve(id, None));
+
+    [0, LIAR].into_iter().for_each(|id| cluster.skew(id, 0));
+    cluster.wipe(0);
+    cluster.start(0);
+    assert!(
+        cluster.run_until(60_000, |it| it.validator(0).safety().phase()
+            == Phase::Voting)
+    );
+    for is_cut in [true, false] {
+        match is_cut {
+            true => cluster.cut(0, 2),
+            false => cluster.heal(),
+        }
+        cluster.run(3 * TURN);
+        assert!(cluster.validator(0).safety().closed_turn() >= signed_in);
+    }
+}
+
+/// KN14. In version 1 a liar's fences left only the first five seconds of each turn.
+#[test]
+fn a_liar_that_keeps_claiming_does_not_shorten_a_turn() {
+    let turn = Parameters::default().checkpoint_turn_ms;
+    for late in [6_000, 15_000, 27_000] {
+        let mut cluster = with_the_liar(Cluster::new(Founding::new(
+            4,
+            &[100],
+            Parameters::default(),
+        )));
+        let draft = cluster.draft(0, 1);
+        let claim_for = |cluster: &mut Cluster, span: u64| {
+            for _ in 0..span / 100 {
+                HONEST
+                    .iter()
+                    .for_each(|&id| claims_again(cluster, LIAR, id));
+                cluster.run(100);
+            }
+        };
+        let rest = turn - cluster.time(0).wall % turn;
+        claim_for(&mut cluster, rest + 100);
+        let began_in = cluster.time(0).wall / turn;
+        [0, 1]
+            .into_iter()
+            .for_each(|id| cluster.approve(id, Some(&draft)));
+        claim_for(&mut cluster, late);
+        cluster.approve(2, Some(&draft));
+        claim_for(&mut cluster, 2_000);
+        assert_eq!(cluster.time(0).wall / turn, began_in);
+        assert!(
+            HONEST
+                .iter()
+                .all(|&id| cluster.rosters(id).id() == draft.id()),
+            "{late} ms into the turn"
+        );
+    }
 }
 
 /// The liar claims just after a batch is made, which then takes so long to arrive.

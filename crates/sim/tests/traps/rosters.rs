@@ -367,3 +367,24 @@ fn validators_that_have_committed_in_secret_back_no_rival() {
     approve(&mut cluster, HONEST, &a);
     opens(&mut cluster, HONEST, &a);
 }
+
+/// Z7660. The clocks are set between the bond and the commitments, and no later bond can outrank it.
+#[test]
+fn a_draft_that_was_bound_on_fast_clocks_opens_once_they_are_set() {
+    let mut cluster = network_of_four();
+    cluster.corrupt(LIAR, None);
+    let [draft, _] = rivals(&cluster);
+    ALL.iter().for_each(|&id| cluster.skew(id, 86_400_000));
+    cluster.run(2 * TURN);
+    let pocketed = pocket_bond(&mut cluster, &draft);
+    HONEST.iter().for_each(|&id| cluster.approve(id, None));
+    ALL.iter().for_each(|&id| cluster.skew(id, 0));
+    cluster.run(4 * TURN);
+    (HONEST.iter()).for_each(|&id| cluster.show_roster(LIAR, id, pocketed));
+    cluster.run(TURN);
+    assert_eq!(bond(&cluster, 2), Some(&draft));
+
+    approve(&mut cluster, HONEST, &draft);
+    opens(&mut cluster, HONEST, &draft);
+    open_next(&mut cluster, HONEST);
+}

@@ -21,6 +21,8 @@ struct Bounds {
     reached: Offset,
     /// By its latest answer, it had not passed this.
     not_passed: Offset,
+    /// When that was asked for.
+    asked_at: Instant,
 }
 
 /// What one process has learnt of them.
@@ -48,6 +50,7 @@ impl PeerClocks {
         let bounds = Bounds {
             reached: offset(reading, ours.steady).max(earlier).min(not_passed),
             not_passed,
+            asked_at,
         };
         self.peers.insert(peer, bounds);
 
@@ -80,6 +83,17 @@ impl PeerClocks {
         let latest = self.floor.map_or(Offset::MAX, latest).max(0);
         let wall = WallTime(latest.try_into().unwrap_or(u64::MAX)).min(ours.wall);
         Now { wall, ..ours }
+    }
+
+    /// A time that all but `f` clocks have yet to pass, `ours` among them. Only answers to what was asked `since` some moment count,
+    /// and any other clock may be as late as can be. So liars cannot lower it, and once the honest have answered, cannot raise it.
+    pub(super) fn latest(&self, network: &Network, ours: Now, since: Instant) -> Option<WallTime> {
+        let fresh = self.peers.values().filter(|peer| peer.asked_at >= since);
+        let mut clocks = Vec::from_iter(fresh.map(|peer| peer.not_passed));
+        clocks.push(offset(ours.wall, ours.steady));
+        clocks.sort_unstable();
+        let latest = clocks.get(network.quorum() - 1)? + Offset::from(ours.steady.0);
+        Some(WallTime(latest.try_into().ok()?))
     }
 
     /// Whether an honest peer's clock is more than Δ ahead of `ours`, and none is known to be near it.

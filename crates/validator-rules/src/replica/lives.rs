@@ -115,7 +115,9 @@ impl Replica {
         if self.safety.try_admit(now) || (has_caught_up && self.safety.try_restart(now)) {
             self.name_own_claims();
             self.count(Event::Joined);
+            self.joined_at = now;
         }
+        self.limit_closed_turn();
     }
 
     pub fn begin_tally(&mut self, ballot: Ballot, lineup: &Lineup) {
