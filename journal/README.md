@@ -196,6 +196,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Lanes](decisions/lanes.md) | A frozen account leaves enough behind for any rival, and goes on at the same address. | Holds |
 | [Ids across lanes](decisions/ids-across-lanes.md) | Why a small invoice needs its payer's word beside a deadlock. | Holds |
 | [Rosters](decisions/rosters.md) | Operators switch on a version, or move a validator, by ballots that no payment waits for. | Holds |
+| [One holder of the rosters](decisions/one-holder-of-the-rosters.md) | A network saves each roster before it is used, and asks an unknown key for those that it lacks. | Holds |
 | [Key handover](decisions/key-handover.md) | A roster gives up to `f` seats to new keys. It is built, but failed its attack. | Left out |
 | [A wallet that thaws](decisions/a-wallet-that-thaws.md) | When a wallet opens a lane, what it holds, and how it calls a payment off. | Holds |
 | [Validators know what they hold](decisions/validators-know-what-they-hold.md) | Gateways and wallets stop guessing what is locked, so a cancel neither pays nor jams. | Holds |

@@ -2297,6 +2297,14 @@ A model that made none of the changes read their diffs. It ran no test.
 
 That guard in `hostile.test.ts` now counts both kinds of read.
 
+## A report from a future turn
+
+"Close no turn beyond the clocks" changed `a_report_from_a_future_turn_holds_up_only_ballots_…`, in `sim/tests/traps/floors.rs`. It demanded that no roster open until a cut had healed, which is [Z5100](bugs/Z5100-one-liar-ends-all-rosters.md). With the same faults and the same ten turns, it now demands that the roster open with the cut in place.
+
+## Servers keep every roster
+
+"Keep the rosters in one way, in every process" changed the set-up of `on_a_network_from_before_lanes_…`, in `cli/tests/thawing.rs`. It deleted `rosters.json` from the folder that its servers run on, and a server that learns of the roster a moment later now puts that back. So it uses folders of its own that lack the file. Its assertions are the same.
+
 ## The earliest receipt that is left
 
 "Give the earliest receipt that is left" changed the last line of `the_earliest_receipt_is_that_of_a_quorum_…`. With two of four keeping a receipt it demanded 410, which is [Z5103](bugs/Z5103-earliest-denies-a-kept-receipt.md). It now demands their receipt, 410 when none keeps one, and the receipt that only the farthest keeps.

@@ -1008,18 +1008,19 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5801](Z5801-an-ended-statement-changes.md) | 1 | An ended statement changes | Fixed |
 | [Z5805](Z5805-a-follower-misses-screened-deposits.md) | 1 | With a screen, a follower of `payments?after=` misses deposits | Fixed |
 | [Z7160](Z7160-an-old-leader-lets-all-past-a-new-screen.md) | 1 | While instances restart in turn to gain a screen, the old leader lets everything past it | Fixed |
-| [Z5100](Z5100-one-liar-ends-all-rosters.md) | 2 | Among four, a liar that reports a far turn once to a rebooted peer can stop every later roster | Open |
-| [Z5101](Z5101-a-damaged-blob-after-a-new-key.md) | 2 | A validator with a damaged blob stays `loading` if its folder lacks a roster that changed a key | Open |
-| [Z6001](Z6001-packaged-services-forget-rosters.md) | 2 | Packaged services cannot save rosters, so after a restart they know only the committees in their folder | Open |
-| [Z5304](Z5304-an-indexer-sets-sound-rows-aside.md) | 2 | An indexer that restarts with a stale folder takes newer committees' receipts for damage | Open |
-| [Z5102](Z5102-an-open-stream-outlasts-a-new-key.md) | 3 | A stream that is open as a key changes takes a stale client's transfers, with no 426 | Open |
-| [Z5104](Z5104-nobody-gives-a-retired-short-key.md) | 3 | A new till cannot verify a short receipt that a retired key signed | Open |
-| [Z5105](Z5105-a-newcomer-is-accused.md) | 3 | A newcomer is shown as having signed twice if its predecessor did, and its own lie goes unrecorded | Open |
+| [Z5100](Z5100-one-liar-ends-all-rosters.md) | 2 | Among four, a liar that reports a far turn once to a rebooted peer can stop every later roster | Fixed |
+| [Z7660](Z7660-a-bond-from-fast-clocks-never-opens.md) | 3 | A draft that is bound while clocks are fast holds up every roster until that time | Fixed |
+| [Z5101](Z5101-a-damaged-blob-after-a-new-key.md) | 2 | A validator with a damaged blob stays `loading` if its folder lacks a roster that changed a key | Fixed |
+| [Z6001](Z6001-packaged-services-forget-rosters.md) | 2 | Packaged services cannot save rosters, so after a restart they know only the committees in their folder | Fixed |
+| [Z5304](Z5304-an-indexer-sets-sound-rows-aside.md) | 2 | An indexer that restarts with a stale folder takes newer committees' receipts for damage | Fixed |
+| [Z5102](Z5102-an-open-stream-outlasts-a-new-key.md) | 3 | A stream that is open as a key changes takes a stale client's transfers, with no 426 | Fixed |
+| [Z5104](Z5104-nobody-gives-a-retired-short-key.md) | 3 | A new till cannot verify a short receipt that a retired key signed | Fixed |
+| [Z5105](Z5105-a-newcomer-is-accused.md) | 3 | A newcomer is shown as having signed twice if its predecessor did, and its own lie goes unrecorded | Fixed |
 | [Z5305](Z5305-revoke-on-an-unmounted-volume.md) | 3 | `roster revoke` succeeds while the store's volume is unmounted, and the draft then opens | Fixed |
 | [Z7043](Z7043-a-restore-brings-back-an-approval.md) | 3 | A backup that is put back with no `recover` brings back a revoked approval | Fixed |
 | [Z7047](Z7047-a-new-key-forgets-its-volume.md) | 3 | A new key that is made on the store's volume does not guard against its being unmounted | Fixed |
-| [Z5308](Z5308-a-retired-validator-asks-for-trust.md) | 3 | A retired validator tells its operator to run `lantern trust` | Open |
-| [Z5309](Z5309-a-newcomer-never-writes-its-vault.md) | 3 | A newcomer copies nothing to a new vault's folder, and fills up | Open |
+| [Z5308](Z5308-a-retired-validator-asks-for-trust.md) | 3 | A retired validator tells its operator to run `lantern trust` | Fixed |
+| [Z5309](Z5309-a-newcomer-never-writes-its-vault.md) | 3 | A newcomer copies nothing to a new vault's folder, and fills up | Fixed |
 | [Z5106](Z5106-giving-way-to-a-dead-standby.md) | 3 | A validator gives way to a standby that is dead, until it is restarted | Fixed |
 | [Z5615](Z5615-chown-looks-like-a-restore.md) | 3 | `chown -R` on an anchor's files counts as a restore, and costs a recovery | Fixed while both run |
 | [Z5103](Z5103-earliest-denies-a-kept-receipt.md) | 3 | `?earliest=true` says 410 once `f + 1` validators lack a receipt that others keep | Fixed |
@@ -1056,8 +1057,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [KN9](KN9-starved-validators-never-recovered.md) | 2 | With a fourteenth of a core for each validator, a network never recovered | Open |
 | [KN10](KN10-new-keys-delay-payments.md) | 2 | While 33 keys changed at full size, p99 was 21 s | Fixed |
 | [Z7550](Z7550-syncs-stall-around-checkpoints.md) | 2 | At full size, syncs stall in runs with a checkpoint | Open |
-| [KN14](KN14-liars-shorten-a-rosters-turn.md) | 3 | Liars can shorten the turn in which a quorum must sign a roster to seconds | Open |
-| [KN18](KN18-what-a-change-of-keys-leaves-behind.md) | 3 | A folder with only the genesis reaches no validator once all keys have changed, and a newcomer inherits `shun` | Open |
+| [KN14](KN14-liars-shorten-a-rosters-turn.md) | 3 | Liars can shorten the turn in which a quorum must sign a roster to seconds | Fixed |
+| [KN18](KN18-what-a-change-of-keys-leaves-behind.md) | 3 | A folder with only the genesis reaches no validator once all keys have changed, and a newcomer inherits `shun` | Fixed |
 | [KN11](KN11-liars-feeds-stop-votes.md) | 2 | Liars' feeds can fill a log between two checkpoints, with no withholder | Open |
 | [KN13](KN13-a-shared-vault-stops-payments.md) | 3 | An outage of a vault that over `f` validators share stops payments once they are full | Open |
 | [KN12](KN12-anyone-can-hold-up-a-backend.md) | 2 | Anyone can hold up a backend's transfers for 30 s by sending them first, and liars can hold up catching up while `f` are silent | Partly fixed |
@@ -1159,7 +1160,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7518](Z7518-a-prune-ends-a-doubt.md) | 1 | After `lantern prune`, a shared row is called paid | Fixed |
 | [Z7088](Z7088-own-lookalikes-hide-a-paid-id.md) | 1 | An account's own look-alikes hide an id that another account paid | Fixed |
 | [Z7085](Z7085-plain-payments-starve-a-marker.md) | 2 | Another process's plain payments starve a payment with a marker | Fixed |
-| [Z7089](Z7089-a-store-put-back-in-place-keeps-an-approval.md) | 3 | A store that is copied back over itself, on a quiet network, brings back a revoked approval | Open |
+| [Z7089](Z7089-a-store-put-back-in-place-keeps-an-approval.md) | 3 | A store that is copied back over itself, on a quiet network, brings back a revoked approval | Fixed |
 | [Z7320](Z7320-a-tap-waits-for-two-rounds.md) | 2 | A tap waits for both rounds of a read | Fixed |
 | [Z7321](Z7321-an-id-is-taken-for-its-own-slip.md) | 3 | An id is taken for another spelling of itself | Fixed |
 | [Z7444](Z7444-a-restored-table-pays-twice.md) | 1 | With the log in a table, `merchant halt` and a resume open no lane, and a withdrawal is paid twice | Fixed |

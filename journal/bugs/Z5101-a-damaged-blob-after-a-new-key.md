@@ -1,6 +1,6 @@
 # Z5101: A validator with a damaged blob stays `loading` if its folder lacks a roster that changed a key
 
-> 2027-01-10, `6b8a55a2`. Rank 2. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 2. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -10,6 +10,8 @@ It also showed among four, in 1 of 1, in a validator that had seen the roster. I
 
 **Cause, as read.** `fetch_lost_blobs` in `crates/node/src/restore.rs` learns rosters only from the folder and its own log. `greet` in `refetch.rs` then cannot verify a checkpoint of the new committee, and takes it for none. So it asks for ever for a blob that nobody keeps.
 
-**What might mend it.** Have `greet` fetch and verify the rosters first, and have the dialers follow them.
+**The fix** is [one holder of the chain](../decisions/one-holder-of-the-rosters.md). Each round of `refetch` first fetches the rosters. Its twin was a newcomer whose folder lacked its own roster, which exited. It now asks the others first.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/nodes/z5101_damaged_blob_after_a_new_key.py), which is expected to show it.
+**What it cost.** One more connection to each peer in a round. A key that really has no seat is refused up to 7 s later, if peers are silent.
+
+**The test** is `a_validator_that_slept_through_a_new_key_replaces_its_lost_blobs`, in [`keeping.rs`](../../crates/cli/tests/keys/keeping.rs).

@@ -1,6 +1,6 @@
 # Z5102: A stream that is open as a key changes takes a stale client's transfers, with no 426
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -8,6 +8,8 @@
 
 **Cause, as read.** `check` in `crates/gateway/src/http/committee.rs` runs only as a request arrives. `stream.rs` and `feed.rs` never look again.
 
-**What might mend it.** End each stream and feed that has no `committee=` as the first key changes.
+**The fix.** A stream or a feed with no `committee=` ends at the first change of keys, and its client gets 426 when it comes again. Its twin was a plain request that was under way at the change. That now gets 426 in place of a proof.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/nodes/z5102_an_open_stream_outlasts_a_new_key.py), which is expected to show it.
+**What it cost.** A client that follows rosters names no committee while it knows only the first, so it too reconnects once.
+
+**The test** is the last in [`keeping.rs`](../../crates/cli/tests/keys/keeping.rs). The plain request has none, since it takes a race.

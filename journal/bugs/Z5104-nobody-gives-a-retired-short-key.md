@@ -1,6 +1,6 @@
 # Z5104: A new till cannot verify a short receipt that a retired key signed
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -8,6 +8,10 @@
 
 **Cause, as read.** Only a key's own process serves its short key. `keys` in `crates/gateway/src/engine/shortener.rs` lists what it has heard, however little. A gateway stores none.
 
-**What might mend it.** Have validators log their peers' signed short keys, and serve those of every committee. Answer 503 with fewer than a quorum's keys.
+**The fix.** A gateway saves each short key before it makes a receipt with it, in the same places as [the rosters](../decisions/one-holder-of-the-rosters.md). So whichever made a short receipt can give its keys for good. It also serves those in the published `short-keys.json`. With fewer than a quorum's it answers 503.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/nodes/z5104_a_gateway_forgets_short_keys.py), which is expected to show it.
+To have validators keep their peers' keys would take a new message, and a newcomer has none of them either.
+
+**What is left.** If that gateway loses its state, and nobody else has saved the key, only the long receipt still verifies.
+
+**The test** is the first in [`keeping.rs`](../../crates/cli/tests/keys/keeping.rs).

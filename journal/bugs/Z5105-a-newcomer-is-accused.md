@@ -1,6 +1,6 @@
 # Z5105: A newcomer is shown as having signed twice if its predecessor did, and its own lie goes unrecorded
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -8,6 +8,9 @@
 
 **Cause, as read.** `caught` in `crates/gateway-rules/src/evidence.rs` is a set of seats. So are the files in `crates/gateway/src/evidence.rs`. `prose` in `crates/cli/src/status.rs` ignores the proof's committee.
 
-**What might mend it.** Keep one proof for each key, and say if that key is retired.
+**The fix.** One proof is kept for each key, in the rules, the engine and the folder. `lantern status` and the status page do not name the present holder for an earlier key, and `double_voters` counts only keys in office.
+Its twin was a proof of a committee that a restarted gateway did not know yet, which was set aside as damaged. It now waits for the rosters.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/nodes/z5105_a_newcomer_is_accused.py), which is expected to show it.
+**What it cost.** Nothing.
+
+**The test** is the last in [`keeping.rs`](../../crates/cli/tests/keys/keeping.rs).

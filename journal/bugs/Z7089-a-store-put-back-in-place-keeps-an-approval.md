@@ -1,6 +1,6 @@
 # Z7089: A store that is copied back over itself, on a quiet network, brings back a revoked approval
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -10,8 +10,9 @@
 
 **Cause.** The files keep their inodes, and the log has not grown, so nothing doubts. A revocation leaves no trace outside the store. By reading, a file system's rollback with no reboot would do the same.
 
-**What might mend it.** Note the approved draft's id in the witness, or the revocation in the log, and believe the file only if they agree.
+**The fix.** `approve` and `revoke` also note the operator's last word beside the witness, which is in memory, and in no copy of the store. An approval counts only if no such note denies it. A reboot loses the note, but voids the approval anyway.
+To tell a copy by its inode or its times would have missed a file system's rollback.
 
-**Script.** `z7089_a_disk_that_goes_back_in_place_keeps_an_approval.py`
+**What it cost.** A small file in `/run/lantern` or `/dev/shm`. A command that runs in another container leaves no note there. A snapshot of memory takes the note back with it.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/nodes/z7089_a_disk_that_goes_back_in_place_keeps_an_approval.py), which is expected to show it.
+**The test** is `a_store_that_goes_back_in_place_brings_back_no_approval`, in `cli/tests/validator/commands.rs`.

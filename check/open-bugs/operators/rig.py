@@ -310,23 +310,6 @@ class Network:
             it.run("roster", "approve", draft, bin=NEW)
         self.run("roster", "status", "--until", number, bin=NEW)
 
-    def replace_key(self, seat, fetch=True):
-        """The seat's operator changes its key, and keeps its store. Returns the file of the retired key."""
-        it = self.validators[seat]
-        (it.folder / "seat.json").unlink(missing_ok=True)
-        it.run("roster", "describe", "--new-key", "new.key")
-        self.open_roster(it.folder / "seat.json", approvers=[other for other in self.validators if other is not it])
-        it.run("roster", "fetch", "--network", "network")
-        if fetch:
-            self.run("roster", "fetch")
-        it.stop()
-        retired = it.folder / f"retired-{len(list(it.folder.glob('retired-*')))}.key"
-        os.rename(it.folder / "validator.key", retired)
-        os.rename(it.folder / "new.key", it.folder / "validator.key")
-        it.start()
-        self.all_vote()
-        return retired
-
 
 class Postgres:
     """One server on "another machine": a network namespace of its own, at 10.91.0.2."""

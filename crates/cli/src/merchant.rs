@@ -204,7 +204,6 @@ fn client(config: &mut Config, network: &Arc<Network>) -> Result<Client> {
         config.indexers = peers.indexers;
     }
     let client = Client::new(network.clone(), &peers.gateways)?;
-    let client = crate::options::keeping_rosters(client, &config.network);
     with_tokens(client, &config.gateway_tokens)
 }
 

@@ -151,7 +151,7 @@ async fn prove(args: &Prove, out: Output) -> Result<()> {
     accounts.dedup_by_key(|it| it.0);
 
     let folder = args.folder.load()?;
-    _ = Survey::take(&folder, &args.folder.network).await;
+    _ = Survey::take(&folder).await;
     let (mut spool, beside) = (None, std::path::absolute(&args.out)?.with_file_name(""));
     let write = |fetched: Fetched<'_>| match (fetched, &mut spool) {
         (Fetched::Manifest(None, _), _) => bail!(

@@ -75,7 +75,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
 
 async fn draft(args: DraftArgs, out: Output) -> Result<()> {
     let folder = args.folder.load()?;
-    let rosters = Survey::take(&folder, &args.folder.network).await?.rosters;
+    let rosters = Survey::take(&folder).await?.rosters;
     let draft = match (args.bound, rosters.next()) {
         (true, Some(next)) => next.roster.clone(),
         (true, None) => bail!("no validator is bound to a draft"),
@@ -193,7 +193,7 @@ async fn approve(file: &Path, args: &validator::Args, out: Output) -> Result<()>
     let draft: Roster = read_short(file, "a draft from `lantern roster draft`")?;
     let config = args.load()?;
     let folder = NetworkFolder::load(&config.network)?;
-    let survey = Survey::take(&folder, &config.network).await?;
+    let survey = Survey::take(&folder).await?;
     let rosters = &survey.rosters;
 
     let is_open = rosters.open().iter().any(|open| open.roster == draft);

@@ -1,9 +1,11 @@
 //! Operators give seats new keys, and everything that has only the genesis follows.
 
 mod harness;
+#[path = "keys/keeping.rs"]
+mod keeping;
 
 use harness::{
-    Net, PATIENCE, Process,
+    Net, Outcome, PATIENCE, Process,
     Server::{Gateway, Indexer, Validator},
     eventually, reserve_address,
 };
@@ -19,7 +21,13 @@ fn config(id: u16) -> String {
 }
 
 /// Has `operators` open roster `number`, which gives `seat` the key in `new.key`, and puts that key in its settings.
-fn change_key(net: &Net, number: u16, seat: u16, options: &str, operators: [u16; 3]) {
+fn change_key(
+    net: &Net,
+    number: u16,
+    seat: u16,
+    options: &str,
+    operators: impl IntoIterator<Item = u16>,
+) {
     let (own, file) = (config(seat), format!("localnet/validators/{seat}/new.key"));
     net.run(&format!("roster describe {own} --new-key {file} {options}"))
         .ok();

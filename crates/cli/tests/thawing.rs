@@ -304,8 +304,11 @@ async fn on_a_network_from_before_lanes_wallets_learn_of_thawing_and_operators_p
     assert_eq!(net.run("roster status --until 2").ok()["protocol"], 2);
     operate(2, "approve rival.json").fails("does not follow roster 2");
 
-    std::fs::remove_file(net.path("localnet/network/rosters.json")).unwrap();
-    net.run("thaw").ok();
+    // The servers would put the rosters back in their own folder.
+    for name in ["wallet", "bare"] {
+        net.folder.save(&net.path(name)).unwrap();
+    }
+    net.run("thaw --network wallet").ok();
     let payment = Payment {
         recipient: bob,
         amount: 50_000,
@@ -317,14 +320,16 @@ async fn on_a_network_from_before_lanes_wallets_learn_of_thawing_and_operators_p
     assert_eq!(net.balance(shop), FUNDS + 1_000);
 
     let thaws = || {
-        lantern_net::NetworkFolder::load_genesis(&net.path("localnet/network"))
+        lantern_net::NetworkFolder::load_genesis(&net.path("bare"))
             .unwrap()
             .thaws()
     };
     assert!(!thaws());
-    net.run("gateway --config localnet/gateways/0/gateway.toml")
+    let settings = "network = 'bare'\nlisten = '127.0.0.1:0'\n";
+    std::fs::write(net.path("bare.toml"), settings).unwrap();
+    net.run("gateway --config bare.toml")
         .fails("lantern roster fetch");
-    net.run("roster fetch").ok();
+    net.run("roster fetch --network bare").ok();
     assert!(thaws());
 }
 

@@ -5,14 +5,14 @@
 
 use super::{Effect, context::Context, tuning::evidence as tuning};
 use lantern_core::{BoundedMap, certificate_weight};
-use lantern_protocol::{DoubleVote, Predecessor, Receipt, Slot, Transfer, ValidatorId};
+use lantern_protocol::{DoubleVote, Generation, Predecessor, Receipt, Slot, Transfer, ValidatorId};
 use std::collections::BTreeSet;
 
 pub struct Evidence {
     /// The votes that were seen for a transfer in each slot. They need not be a quorum.
     sightings: BoundedMap<Slot, Receipt>,
-    /// One proof against a validator is enough.
-    caught: BTreeSet<ValidatorId>,
+    /// One proof against a key is enough.
+    caught: BTreeSet<(ValidatorId, Generation)>,
 }
 
 impl Evidence {
@@ -35,7 +35,8 @@ impl Evidence {
         let Some(seen) = self.sightings.get(&votes.transfer().slot()) else {
             return;
         };
-        let new = DoubleVote::between(seen, votes).filter(|proof| self.caught.insert(proof.voter));
+        let is_new = |proof: &DoubleVote| self.caught.insert(proof.accused(&context.network));
+        let new = DoubleVote::between(seen, votes).filter(is_new);
         context
             .effects
             .extend(new.map(|proof| Effect::Caught(Box::new(proof))));

@@ -74,6 +74,12 @@ impl RosterFollower {
         (!to.is_empty()).then_some((to, RequestFrame { id: 0, request }))
     }
 
+    /// Takes in verified `rosters` that came some other way. Returns whether that moved the chain on.
+    pub fn learn(&mut self, rosters: &Rosters) -> bool {
+        let lacking = rosters.open().iter().skip(self.rosters.open().len());
+        self.rosters.learn_all(lacking.cloned())
+    }
+
     /// Looks at any verified `reply`. Returns whether that moved the chain on.
     pub fn hear(&mut self, from: ValidatorId, reply: &Reply) -> bool {
         match reply {

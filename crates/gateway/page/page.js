@@ -144,7 +144,10 @@ function showProofs({ double_votes: proofs, validators }) {
     const { sender, sequence } = proof.first.inclusion.transfer;
     const href = URL.createObjectURL(new Blob([JSON.stringify(proof)], { type: "application/json" }));
     const link = element("a", { href, download: `validator-${proof.voter}.json` }, "Download the proof");
-    const who = element("b", {}, `${validators[proof.voter].name} (validator ${proof.voter})`);
+    // A life begins with the number of keys that its seat has had before. The proof may be against any of those.
+    const { name, life } = validators[proof.voter];
+    const key = `The key that seat ${proof.voter} had in committee ${proof.first.header?.committee ?? 0}`;
+    const who = element("b", {}, Number.parseInt(life ?? "0") > 0 ? key : `${name} (validator ${proof.voter})`);
     return element("li", {}, who, `, for sequence ${sequence} of `, element("code", {}, sender), ". ", link);
   };
   byId("proofs").replaceChildren(...proofs.map(item));

@@ -1,8 +1,8 @@
-//! Keeps on disk each proof that a validator signed twice, as `validator-ID.json`.
+//! Keeps on disk each proof that a validator signed twice, as `validator-ID.json`. That of a seat's `N`th new key is `validator-ID-N.json`.
 
 use crate::Engine;
 use lantern_net::FileError;
-use lantern_protocol::{DoubleVote, Verify};
+use lantern_protocol::{DoubleVote, Generation, Invalid, Network, ValidatorId, Verify};
 use std::{
     fs::{self, File},
     io::{self, Write as _},
@@ -24,27 +24,54 @@ pub fn keep(
             format!("{error}; set `evidence` to a folder that the gateway may write to"),
         )
     })?;
-    for validator in engine.network().validators() {
-        let path = path(&folder, validator);
-        let Ok(bytes) = fs::read(&path) else { continue };
-        let proof = serde_json::from_slice::<DoubleVote>(&bytes).ok();
-        match proof.filter(|proof| proof.verify(engine.network()).is_ok()) {
-            Some(proof) => engine.remember(proof),
-            None => set_aside(&path),
+    let mut unread = Vec::new();
+    for entry in fs::read_dir(&folder).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with("validator-") && name.ends_with(".json") {
+            unread.push(entry.path());
         }
     }
+    unread.sort();
+    unread.retain(|path| !show(path, engine));
 
-    Ok(save_all(folder, engine.caught()))
+    let (engine, network) = (engine.clone(), engine.network().clone());
+    Ok(async move {
+        let saving = save_all(folder, network, engine.caught());
+        let showing = async {
+            while !unread.is_empty() {
+                tokio::time::sleep(RETRY_AFTER).await;
+                unread.retain(|path| !show(path, &engine));
+            }
+        };
+        tokio::join!(saving, showing);
+    })
+}
+
+/// Returns whether the file has been dealt with. One that names an unknown committee waits for the rosters.
+fn show(path: &Path, engine: &Engine) -> bool {
+    let Ok(bytes) = fs::read(path) else {
+        return true;
+    };
+    let proof = serde_json::from_slice::<DoubleVote>(&bytes).or(Err(Invalid::Encoding));
+    let knows_rosters = engine.knows_rosters();
+    match proof.and_then(|proof| proof.verify(engine.network()).map(|()| proof)) {
+        Ok(proof) => engine.remember(proof),
+        Err(Invalid::Committee) if !knows_rosters => return false,
+        Err(_) => set_aside(path),
+    }
+    true
 }
 
 /// Saves each proof as it comes. A liar is caught only once, so a failure is tried again.
-async fn save_all(folder: PathBuf, mut caught: watch::Receiver<Vec<DoubleVote>>) {
+async fn save_all(folder: PathBuf, network: Network, mut caught: watch::Receiver<Vec<DoubleVote>>) {
     let mut has_failed = false;
     while has_failed || caught.changed().await.is_ok() {
         let proofs = caught.borrow_and_update().clone();
-        let folder = folder.clone();
+        let (folder, network) = (folder.clone(), network.clone());
         let saved = tokio::task::spawn_blocking(move || {
-            proofs.iter().try_for_each(|proof| save(&folder, proof))
+            proofs
+                .iter()
+                .try_for_each(|proof| save(&folder, &network, proof))
         });
         let Ok(Err(error)) = saved.await else {
             has_failed = false;
@@ -68,12 +95,15 @@ fn set_aside(path: &Path) {
     }
 }
 
-fn path(folder: &Path, validator: u16) -> PathBuf {
-    folder.join(format!("validator-{validator}.json"))
+fn path(folder: &Path, key: (ValidatorId, Generation)) -> PathBuf {
+    folder.join(match key {
+        (seat, 0) => format!("validator-{seat}.json"),
+        (seat, generation) => format!("validator-{seat}-{generation}.json"),
+    })
 }
 
-fn save(folder: &Path, proof: &DoubleVote) -> io::Result<()> {
-    let path = path(folder, proof.voter);
+fn save(folder: &Path, network: &Network, proof: &DoubleVote) -> io::Result<()> {
+    let path = path(folder, proof.accused(network));
     if path.exists() {
         return Ok(());
     }
@@ -115,7 +145,7 @@ async fn a_proof_that_cannot_be_saved_at_first_is_saved_later() {
     let parent = tempfile::tempdir().unwrap();
     let folder = parent.path().join("evidence");
     let (catch, caught) = watch::channel(Vec::new());
-    let saving = tokio::spawn(save_all(folder.clone(), caught));
+    let saving = tokio::spawn(save_all(folder.clone(), Network::clone(&network), caught));
     catch.send_replace(vec![DoubleVote {
         voter: 0,
         first,
@@ -125,5 +155,5 @@ async fn a_proof_that_cannot_be_saved_at_first_is_saved_later() {
     tokio::time::sleep(RETRY_AFTER / 2).await;
     fs::create_dir(&folder).unwrap();
     saving.await.unwrap();
-    assert!(path(&folder, 0).exists());
+    assert!(path(&folder, (0, 0)).exists());
 }

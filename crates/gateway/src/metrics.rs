@@ -120,8 +120,8 @@ fn add_gauges(registry: &mut Registry, snapshot: &Snapshot) {
     );
     add(
         "double_voters",
-        "Validators caught signing twice for one slot",
-        status.double_votes.len() as i64,
+        "Validators whose present key was caught signing twice for one slot",
+        snapshot.double_voters as i64,
     );
 }
 

@@ -1,7 +1,7 @@
 //! The gateway as a process.
 
 use crate::{Config, Engine, Settings, admin, evidence, http};
-use lantern_net::{FileError, Hangups, KeyFile, NetworkFolder, bind, check_bbr, stop_signal};
+use lantern_net::{FileError, Hangups, Kept, KeyFile, NetworkFolder, bind, check_bbr, stop_signal};
 use std::{
     collections::BTreeMap,
     io,
@@ -84,8 +84,9 @@ impl Server {
             settings,
         )?;
 
+        engine.keep_short_keys(Kept::of(&config.network, engine.network()));
+
         let mut background = JoinSet::new();
-        background.spawn(engine.keep_rosters(config.network.clone()));
         if let Some(folder) = &config.evidence {
             background.spawn(evidence::keep(folder.clone(), &engine)?);
         }

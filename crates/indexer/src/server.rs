@@ -72,7 +72,8 @@ impl Server {
         let shared = self.shared.clone();
         move || {
             let peers = NetworkFolder::reload(&shared.config.network, shared.network())?;
-            *shared.endpoints.lock() = peers.validators;
+            let moves = shared.dialers.iter().zip(&peers.validators);
+            moves.for_each(|(dialer, endpoint)| dialer.move_to(endpoint));
             Ok(())
         }
     }

@@ -13,7 +13,7 @@ use futures_util::{
     StreamExt as _, TryStreamExt as _,
     stream::{self, BoxStream},
 };
-use lantern_net::NetworkFolder;
+use lantern_net::{Dialer, NetworkFolder};
 use lantern_protocol::{
     Address, Network, Slot,
     history::{Holes, IndexerStatus, Order},
@@ -51,6 +51,7 @@ pub struct View {
     /// Why it may lack transfers. [`Shared::view`] fills this in, for one answer.
     pub doubt: Option<String>,
     pub network: Arc<Network>,
+    pub dialers: Arc<[Dialer]>,
     pub alarm: Alarm,
 }
 
@@ -85,8 +86,8 @@ pub trait Lacking: Send + Sync {
 pub struct Shared {
     pub config: Config,
     pub folder: NetworkFolder,
-    /// Each validator's address, as last read from that folder.
-    pub endpoints: Mutex<Vec<String>>,
+    /// One for each validator.
+    pub dialers: Arc<[Dialer]>,
     pub genesis: GenesisState,
     pub metrics: Metrics,
     pub alarm: Alarm,
@@ -119,7 +120,7 @@ impl Shared {
             heard: Mutex::new(vec![None; folder.network.size()]),
             hurry: watch::Sender::default(),
             config,
-            endpoints: Mutex::new(folder.peers.validators.clone()),
+            dialers: folder.dialers().into(),
             folder,
         }
     }

@@ -28,15 +28,15 @@ pub struct Source {
 
 impl Source {
     pub async fn connect(shared: &Shared, validator: ValidatorId) -> Result<Self, Miss> {
-        let dialer = shared.folder.dialer(validator, None);
-        dialer.move_to(&shared.endpoints.lock()[usize::from(validator)]);
+        let dialer = &shared.dialers[usize::from(validator)];
         let connection = dialer.connect().await?;
+        let generation = dialer.generation_of(&connection);
         let outbox = SendQueue::new(OUTBOX_BYTES);
         let queue = outbox.clone();
         let mut writer = JoinSet::new();
         writer.spawn(async move { _ = connection.writer.drain(&queue).await });
         Ok(Self {
-            generation: dialer.generation(),
+            generation,
             reader: connection.reader,
             outbox,
             asked: 0,

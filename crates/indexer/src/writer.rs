@@ -191,6 +191,7 @@ impl<'a> Loader<'a> {
         let mut loader = Self {
             shared,
             view: View {
+                dialers: shared.dialers.clone(),
                 head: Head::default(),
                 aside: Arc::new(read(shared, &store, Aside::NOTE).await?),
                 runs: Arc::new(read(shared, &store, RUNS_NOTE).await?),

@@ -133,7 +133,6 @@ impl Replacement {
 
         self.await_roster().await;
         say("the roster is open");
-        NetworkFolder::keep_rosters(&files.root.join("network"), &self.folder.network);
         let mut successors = Vec::new();
         for new in &self.draft.descriptors {
             let node = Node::Validator(new.seat);

@@ -2,9 +2,9 @@
 //!
 //! `genesis.json` says who the validators are, and is trusted. `peers.toml` says where they are, and
 //! need not be: a wrong address fails the handshake. `state/` holds the blobs of the opening balances.
-//! `rosters.json`, if it is there, holds the rosters that had opened when it was fetched. Each proves itself.
+//! `rosters.json`, if it is there, holds the rosters that have been [kept](Kept). Each proves itself.
 
-use crate::{Dialer, make_folder, parse_json, parse_toml, replace_file};
+use crate::{Dialer, Kept, kept::ROSTERS, make_folder, parse_json, parse_toml, replace_file};
 use lantern_protocol::{
     Genesis, Network, Protocol, Rosters, SecretKey, ValidatorId, api::RosterList,
 };
@@ -16,7 +16,6 @@ use std::{
 };
 
 const GENESIS: &str = "genesis.json";
-const ROSTERS: &str = "rosters.json";
 const PEERS: &str = "peers.toml";
 
 /// A file could not be read, understood or written.
@@ -157,29 +156,23 @@ impl NetworkFolder {
         read_toml(&folder.join(PEERS))
     }
 
-    /// Reads only the genesis of `folder` and its saved rosters, which is enough to verify offline what their committees signed.
+    /// Reads only the genesis of `folder` and the saved rosters, which is enough to verify offline what their committees signed.
+    /// The network [keeps](Kept) each roster that it learns from then on.
     pub fn load_genesis(folder: &Path) -> Result<Network, FileError> {
-        let path = &folder.join(GENESIS);
-        let genesis: Genesis =
-            parse_json(read(path)?.as_bytes()).map_err(|error| FileError::new(path, error))?;
-        let network = Network::new(genesis).map_err(|error| FileError::new(path, error))?;
-        Self::load_rosters(folder, &network);
+        let network = Self::read_genesis(folder)?;
+        let kept = Kept::of(folder, &network);
+        for error in kept.load_rosters(&network) {
+            tracing::warn!(%error, "going on without the saved rosters; `lantern roster fetch` replaces them");
+        }
+        network.keep_rosters_with(move |network, rosters| kept.save_rosters(network, rosters));
         Ok(network)
     }
 
-    /// Reads and verifies the rosters that are saved in `folder`, and has `network` follow them. They are only a copy, so a damaged one counts as none.
-    pub fn load_rosters(folder: &Path, network: &Network) -> Rosters {
-        let path = &folder.join(ROSTERS);
-        let load = || {
-            let list: RosterList = read_json_if_there(path)?.unwrap_or_default();
-            let mut rosters = Rosters::new(network);
-            (rosters.extend(network, list.rosters)).map_err(|error| FileError::new(path, error))?;
-            Ok(rosters)
-        };
-        load().unwrap_or_else(|error: FileError| {
-            tracing::warn!(%error, "going on without the saved rosters; `lantern roster fetch` replaces them");
-            Rosters::new(network)
-        })
+    pub(crate) fn read_genesis(folder: &Path) -> Result<Network, FileError> {
+        let path = &folder.join(GENESIS);
+        let genesis: Genesis =
+            parse_json(read(path)?.as_bytes()).map_err(|error| FileError::new(path, error))?;
+        Network::new(genesis).map_err(|error| FileError::new(path, error))
     }
 
     /// Replaces the addresses in `folder`.
@@ -191,25 +184,6 @@ impl NetworkFolder {
     pub fn save_rosters(folder: &Path, rosters: &Rosters) -> Result<(), FileError> {
         let rosters = rosters.open().to_vec();
         write_json(&folder.join(ROSTERS), &RosterList { rosters })
-    }
-
-    /// Saves the rosters that `network` has learnt, if they have changed a key that the `folder` knows. A later start then takes no
-    /// read from a replaced committee, and can find the present one. A folder that cannot be written does without.
-    pub fn keep_rosters(folder: &Path, network: &Network) {
-        let rosters = network.rosters();
-        let is_news = || {
-            let saved = Self::load_genesis(folder).ok();
-            saved.is_some_and(|saved| {
-                saved.id() == network.id()
-                    && saved.committee().number() < rosters.committee().number()
-            })
-        };
-        if rosters.committee().number() > 0
-            && is_news()
-            && let Err(error) = Self::save_rosters(folder, &rosters)
-        {
-            tracing::info!(%error, "cannot save the new rosters; run `lantern roster fetch` for this folder");
-        }
     }
 
     /// Writes the genesis and the addresses to the folder at `path`, which is made if it is missing.
@@ -226,15 +200,18 @@ impl NetworkFolder {
 
     /// A dialer for `validator`, who must be in the committee.
     pub fn dialer(&self, validator: ValidatorId, identity: Option<&SecretKey>) -> Dialer {
-        let key = self
-            .network
-            .committee()
-            .key(validator)
-            .expect("the validator is in the committee");
         let endpoint = &self.peers.validators[usize::from(validator)];
-        let dialer = Dialer::new(endpoint, *key, identity);
-        dialer.follow(&self.network.rosters(), validator);
-        dialer
+        Dialer::of_seat(&self.network, validator, endpoint, identity)
+    }
+
+    /// A stranger's dialer for each validator.
+    pub fn dialers(&self) -> Vec<Dialer> {
+        Vec::from_iter(self.network.validators().map(|it| self.dialer(it, None)))
+    }
+
+    /// Learns the rosters that the validators have. Returns whether a quorum had no more.
+    pub async fn fetch_rosters(&self) -> bool {
+        crate::fetch_rosters(&self.dialers(), self.network.quorum()).await
     }
 }
 

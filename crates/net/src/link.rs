@@ -185,14 +185,16 @@ async fn keep_up(
     let mut lasted = None;
     loop {
         queue.drop_older_than(STALE_AFTER);
-        let (generation, dialled) = (dialer.generation(), tokio::time::Instant::now());
+        let dialled = tokio::time::Instant::now();
         let error = match dialer.connect().await {
-            Ok(Connection {
-                key,
-                version,
-                reader,
-                writer,
-            }) => {
+            Ok(connection) => {
+                let generation = dialer.generation_of(&connection);
+                let Connection {
+                    key,
+                    version,
+                    reader,
+                    writer,
+                } = connection;
                 let opened = Instant::now();
                 let doubt = lasted.filter(|lasted| SUSPECT_LIFETIME.contains(lasted));
                 *health.lock() = Health {

@@ -27,13 +27,13 @@ const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
 const HANDSHAKE_DOMAIN: &str = "                                ";
 
-/// Settings for a dialer that proves `identity`, and accepts only the holder of `server`.
-pub(crate) fn client(identity: &SecretKey, server: Address) -> ClientConfig {
+/// Settings for a dialer that proves `identity`, and accepts only the holder of `server`, if it names one.
+pub(crate) fn client(identity: &SecretKey, server: Option<Address>) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(KeyVerifier(Some(server))))
+        .with_custom_certificate_verifier(Arc::new(KeyVerifier(server)))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(certified(
             identity,
         ))));

@@ -1,16 +1,24 @@
 //! The draft that the operator approves. It is a file in the store's folder, so only whoever may write there can approve,
 //! and the admin port still only reads.
+//!
+//! A revocation adds nothing to the log, so a store can go back to before one with no sign. So each command also notes its word beside
+//! the witness, where no copy of the store includes it. That lasts until a reboot, which voids the approval anyway.
 
-use crate::{Config, Error, hub::Hub, system::halt, volume};
+use crate::{Config, Error, hub::Hub, system::halt, volume, witness};
 use lantern_net::{FileError, KeyFile, read_json_if_there, write_json};
-use lantern_protocol::{Roster, Verified, Verify as _};
+use lantern_protocol::{Digest, Roster, Verified, Verify as _, decode, encode};
 use std::{
     fs,
-    io::ErrorKind,
+    io::{self, ErrorKind, Write as _},
+    os::unix::{
+        ffi::OsStrExt as _,
+        fs::{MetadataExt as _, fchown},
+    },
     path::{Path, PathBuf},
     sync::Weak,
     time::Duration,
 };
+use tempfile::NamedTempFile;
 
 /// How soon a running validator notices a change.
 const READ_EVERY: Duration = Duration::from_millis(250);
@@ -30,12 +38,50 @@ fn mounted_path(config: &Config) -> Result<PathBuf, Error> {
 
 /// Has the validator back `draft` in place of any other, whether it runs now or starts later.
 pub fn approve(config: &Config, draft: &Roster) -> Result<(), Error> {
-    Ok(write_json(&mounted_path(config)?, draft)?)
+    let path = mounted_path(config)?;
+    note(config, Some(draft.id()));
+    Ok(write_json(&path, draft)?)
 }
 
 /// Has the validator back no draft. Returns whether one was approved.
 pub fn revoke(config: &Config) -> Result<bool, Error> {
-    remove(config, &mounted_path(config)?)
+    let path = mounted_path(config)?;
+    note(config, None);
+    remove(config, &path)
+}
+
+/// Where the operator's last word is noted, and the user that the validator runs as.
+fn note_path(config: &Config) -> io::Result<(PathBuf, u32)> {
+    let store = fs::canonicalize(&config.store)?;
+    let user = store.metadata()?.uid();
+    let name = Digest::of(&[store.as_os_str().as_bytes(), &user.to_le_bytes()]);
+    let folder = witness::folder(config, user);
+    Ok((folder.join(format!("lantern-{name}.approval")), user))
+}
+
+fn note(config: &Config, draft: Option<Digest>) {
+    let write = || {
+        let (path, user) = note_path(config)?;
+        let mut file = NamedTempFile::new_in(path.with_file_name("."))?;
+        file.write_all(&encode(&draft))?;
+        // Only root can give a file away, and only root need.
+        _ = fchown(&file, Some(user), None);
+        io::Result::Ok(file.persist(path)?)
+    };
+    if let Err(error) = write() {
+        tracing::warn!(%error, "cannot note this beside the witness, so an old copy of the store could undo it");
+    }
+}
+
+/// Whether the operator's last word was for something other than `draft`. Any user may write to that folder, so no other's file counts.
+fn is_withdrawn(config: &Config, draft: &Roster) -> bool {
+    let read = || {
+        let (path, user) = note_path(config).ok()?;
+        let about = fs::symlink_metadata(&path).ok()?;
+        let bytes = (about.is_file() && about.uid() == user).then(|| fs::read(path))?;
+        decode::<Option<Digest>>(&bytes.ok()?).ok()
+    };
+    read().is_some_and(|word| word != Some(draft.id()))
 }
 
 fn remove(config: &Config, path: &Path) -> Result<bool, Error> {
@@ -60,6 +106,13 @@ pub(crate) fn void(config: &Config) {
 fn read(hub: &Hub) -> Result<Option<Verified<Roster>>, Error> {
     let path = path(&hub.config)?;
     let draft: Option<Roster> = read_json_if_there(&path)?;
+    if draft
+        .as_ref()
+        .is_some_and(|it| is_withdrawn(&hub.config, it))
+    {
+        let problem = "this draft has been revoked since, so the store has gone back; approve it again if you still do";
+        return Err(FileError::new(&path, problem).into());
+    }
     let known = hub.approved.borrow().clone();
     if draft.as_ref() == known.as_deref() {
         return Ok(known);

@@ -5,8 +5,12 @@ use lantern_protocol::wire::Phase;
 use lantern_validator_rules::Standing;
 use std::{fmt, sync::atomic::Ordering::Relaxed};
 
+pub(crate) const RETIRED: &str = "retired: a roster has given this seat to another key, so this validator votes no more. \
+    Stop it once `lantern roster status` shows that roster, and destroy its key";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Condition {
+    Retired,
     Anchor(Trouble),
     /// A write has found the file system full.
     NoRoom,
@@ -21,7 +25,9 @@ pub(crate) enum Condition {
 impl Condition {
     pub fn of(hub: &Hub) -> Self {
         let trouble = hub.anchor_trouble.lock().clone();
+        let is_retired = hub.life.lock().as_ref().is_some_and(|it| it.is_retired);
         match trouble {
+            _ if is_retired => Self::Retired,
             _ if hub.waits_for_room() => Self::NoRoom,
             Some(trouble) => Self::Anchor(trouble),
             None if hub.is_refetching.load(Relaxed) => Self::Refetching,
@@ -56,6 +62,7 @@ impl Condition {
     pub fn phase(&self, last: Phase) -> Phase {
         match self {
             Self::Rules(standing) => standing.phase(),
+            Self::Retired => Phase::Joining,
             _ if last != Phase::Voting => last,
             Self::NoRoom => Phase::Full,
             Self::Anchor(_) | Self::Stuck | Self::Loading | Self::Refetching => Phase::Joining,
@@ -67,6 +74,7 @@ impl fmt::Display for Condition {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str(match self {
             Self::Anchor(trouble) => return trouble.fmt(out),
+            Self::Retired => RETIRED,
             Self::Stuck => "stuck",
             Self::Loading => "loading",
             Self::Refetching => {

@@ -180,6 +180,14 @@ impl Copying {
         let Storage { hub, log, .. } = &*storage;
         let metrics = &hub.metrics.vault;
         loop {
+            // A new key replaces no store of its own, so its vault may be as new as a founder's.
+            let is_newcomer = || hub.life.lock().as_ref().is_some_and(|it| it.is_newcomer);
+            if self.copied_to.as_deref() == Some(ANY_VAULT)
+                && is_newcomer()
+                && self.replaces_a_store()
+            {
+                self.mark(String::new());
+            }
             let from = self.copied;
             self.advance(from);
 

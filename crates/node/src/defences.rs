@@ -1,13 +1,18 @@
 //! The settings against attacks on checkpoints, and the metrics that show who attacks.
 
 use crate::{Config, Error};
+use lantern_net::{read_json_if_there, write_json};
 use lantern_protocol::{
-    Network, ValidatorId,
+    Committee, Generation, Network, ValidatorId,
     wire::{Conduct, PeerConduct},
 };
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
 };
 
 /// A cut lists 65,536 entries at most, and both meters together must stay well below that in the 13 s that it covers.
@@ -31,6 +36,32 @@ pub(crate) fn check(config: &Config, network: &Network, me: ValidatorId) -> Resu
         return Ok(());
     };
     Err(Error::Defences(why))
+}
+
+/// Those of the `listed` seats that have the keys which they had when they were first listed. An operator shuns a key, and not
+/// its successor. The store remembers which.
+pub(crate) fn still_shunned(
+    store: &Path,
+    committee: &Committee,
+    listed: &BTreeSet<ValidatorId>,
+) -> BTreeSet<ValidatorId> {
+    let path = store.join("shunned.json");
+    let noted: BTreeMap<ValidatorId, Generation> =
+        (read_json_if_there(&path).ok().flatten()).unwrap_or_default();
+    let key_of = |seat| *noted.get(&seat).unwrap_or(&committee.generation(seat));
+    let keys = BTreeMap::from_iter(listed.iter().map(|&seat| (seat, key_of(seat))));
+    if keys != noted
+        && let Err(error) = write_json(&path, &keys)
+    {
+        tracing::warn!(%error, "cannot note which keys are shunned");
+    }
+
+    let (held, left): (BTreeSet<_>, _) =
+        (listed.iter()).partition(|&&seat| key_of(seat) >= committee.generation(seat));
+    if !left.is_empty() {
+        tracing::warn!(seats = ?left, "these have new keys, which are not shunned; take them out of `shun`");
+    }
+    held
 }
 
 pub(crate) fn register(conduct: &Conduct, registry: &mut Registry) {

@@ -26,9 +26,20 @@ pub(crate) struct Files {
 }
 
 impl Files {
+    /// As [`Self::load`]. But a key that is not known may be a newcomer's, so the other validators are then asked for the rosters.
+    pub async fn load_or_fetch(config: &Config) -> Result<Self, Error> {
+        match Self::load(config) {
+            Err(Error::NotInCommittee(_)) => {
+                NetworkFolder::load(&config.network)?.fetch_rosters().await;
+                Self::load(config)
+            }
+            files => files,
+        }
+    }
+
     pub fn load(config: &Config) -> Result<Self, Error> {
         archive::check(config)?;
-        let folder = NetworkFolder::load(&config.network)?;
+        let mut folder = NetworkFolder::load(&config.network)?;
         let network = Arc::new(
             folder
                 .network
@@ -36,6 +47,8 @@ impl Files {
                 .with_backend(config.signatures)
                 .with_signature_cache(SIGNATURE_CACHE),
         );
+        // What its dialers learn goes through the rules, before any other thread acts on it.
+        folder.network = network.apart();
         let key = KeyFile::load_for(&config.key, &network)?;
         let committee = network.committee();
         let me = committee.validator(&key.address());

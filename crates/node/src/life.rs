@@ -13,6 +13,12 @@ pub(crate) struct LifeView {
     pub waits_for: Option<String>,
     /// Until this time of day it backs no roster, since an earlier life may have.
     pub closed_until: Option<Millis>,
+    /// Whether a roster has given its seat to another key.
+    #[serde(skip)]
+    pub is_retired: bool,
+    /// Whether it votes with a key that a roster brought in, and that has never lost a store.
+    #[serde(skip)]
+    pub is_newcomer: bool,
 }
 
 impl LifeView {
@@ -34,7 +40,9 @@ impl LifeView {
         };
         Self {
             life: safety.life().map(|life| life.to_string()),
-            waits_for: wait.explain(),
+            waits_for: wait.explain().filter(|_| !safety.is_retired()),
+            is_retired: safety.is_retired(),
+            is_newcomer: safety.is_newcomer(),
             closed_until: Some(closed_until).filter(|&end| end > now),
         }
     }

@@ -6,7 +6,7 @@
 
 use crate::Error;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
-use lantern_net::{Connection, Dialer, Frame, SendQueue};
+use lantern_net::{Connection, Dialer, Frame, SendQueue, fetch_rosters};
 use lantern_protocol::{
     Checkpoint, Digest, Manifest, Network, ValidatorId, Verify as _, decode, encode,
     time::Instant,
@@ -38,6 +38,10 @@ pub(crate) async fn refetch(
 ) -> Result<(), Error> {
     let mut fetched = BTreeSet::new();
     loop {
+        // A later checkpoint may be a later committee's.
+        fetch_rosters(peers, network.quorum() - 1).await;
+        (peers.iter().filter_map(Dialer::rosters)).for_each(|it| network.follow(&it));
+
         let mut greetings: FuturesUnordered<_> = (peers.iter())
             .map(|peer| timeout(GREETING, greet(peer, network)))
             .collect();

@@ -263,9 +263,22 @@ fn usual_paths(network: &Network, owner: Digest, store: &Path) -> (PathBuf, Opti
     let name = Digest::of(&[&owner.0, &user.to_le_bytes(), place]);
     let [own, shared] = [OWN_FOLDER, SHARED_FOLDER]
         .map(|folder| Path::new(folder).join(format!("lantern-{name}.witness")));
-    match fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user) {
+    match has_own_folder(user) {
         true => (own, Some(shared)),
         false => (shared, None),
+    }
+}
+
+fn has_own_folder(user: u32) -> bool {
+    fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user)
+}
+
+/// The folder of the witness, for a validator that runs as `user`.
+pub(crate) fn folder(config: &Config, user: u32) -> PathBuf {
+    match &config.witness {
+        Some(path) => path.with_file_name("."),
+        None if has_own_folder(user) => OWN_FOLDER.into(),
+        None => SHARED_FOLDER.into(),
     }
 }
 

@@ -4,7 +4,8 @@
 //! can never join a certificate. Otherwise the proof shows that it is Byzantine.
 
 use crate::{
-    Header, Inclusion, Invalid, Network, Receipt, ValidatorId, Verify, Vote, invalid::require,
+    Generation, Header, Inclusion, Invalid, Network, Receipt, ValidatorId, Verify, Vote,
+    invalid::require,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -49,6 +50,20 @@ impl DoubleVote {
                     second: Support::find(second, voter)?,
                 })
             })
+    }
+
+    /// The seat that it accuses, and the generation of the key that signed. Its committee must be known.
+    pub fn accused(&self, network: &Network) -> (ValidatorId, Generation) {
+        let committee = network.committee_numbered(self.first.header.committee);
+        (
+            self.voter,
+            committee.map_or(0, |it| it.generation(self.voter)),
+        )
+    }
+
+    /// Whether the key that signed still holds its seat.
+    pub fn is_in_office(&self, network: &Network) -> bool {
+        self.accused(network).1 == network.committee().generation(self.voter)
     }
 }
 

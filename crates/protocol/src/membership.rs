@@ -151,4 +151,12 @@ impl Network {
         list.retain(|proved| proved.roster.number > rosters.number());
         rosters.extend(self, list)
     }
+
+    /// [Learns](Self::learn) from the `page` that a server gave for the rosters `after` a number. Returns how many of those it held.
+    pub fn learn_page(&self, after: u16, mut page: Vec<ProvedRoster>) -> Result<usize, Invalid> {
+        page.truncate(ProvedRoster::PAGE);
+        page.retain(|proved| proved.step == Step::Open && proved.roster.number > after);
+        let count = page.len();
+        self.learn(page).map(|()| count)
+    }
 }

@@ -13,7 +13,7 @@ use crate::{
     Protocol, Rosters, ValidatorId, crypto::tag, encode, genesis::MAX_ASSET, invalid::require,
     signature_cache::SignatureCache,
 };
-use known::Known;
+use known::{Keeper, Known};
 use std::sync::{
     Arc,
     atomic::{AtomicU32, Ordering::Relaxed},
@@ -138,8 +138,14 @@ impl Network {
 
     /// Takes in the open `rosters`, which the caller has verified, and so their committees. Clones of this network learn them too.
     pub fn follow(&self, rosters: &Rosters) {
+        self.known.follow(self, rosters);
         (self.known_protocol).fetch_max(rosters.protocol().0, Relaxed);
-        self.known.follow(rosters);
+    }
+
+    /// From now on, `keep` is given the chain whenever that grows, and before anything is verified by it. It should save that, so
+    /// that no later start knows less, and must teach this network nothing. One that is loaded from a folder does so already.
+    pub fn keep_rosters_with(&self, keep: impl Fn(&Self, &Rosters) + Send + 'static) {
+        self.known.set_keeper(Keeper(Box::new(keep)));
     }
 
     /// The open rosters that it has taken in.
@@ -160,6 +166,13 @@ impl Network {
             known_protocol: Arc::new(self.genesis.protocol().0.into()),
             ..self.clone()
         }
+    }
+
+    /// The same network, with all that it knows. What either learns from now on, the other does not, and the copy keeps nothing.
+    pub fn apart(&self) -> Self {
+        let copy = self.at_genesis();
+        copy.follow(&self.rosters());
+        copy
     }
 
     /// The newest committee that is known.

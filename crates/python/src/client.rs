@@ -111,8 +111,6 @@ impl Client {
         };
         let gateways = gateways.unwrap_or(peers.gateways);
         let mut client = client::Client::new(network.inner.clone(), &gateways).map_err(failed)?;
-        let folder = network.folder.clone();
-        client = client.keeping_rosters(move |it| NetworkFolder::keep_rosters(&folder, it));
         for (url, token) in tokens.unwrap_or_default() {
             client = client.with_token(&url, &token).map_err(failed)?;
         }

@@ -29,7 +29,7 @@ use walkdir::WalkDir;
 pub const BLOCK: usize = 512;
 
 /// The files in a store's folder, or its log's, that hold no proof of a payment. Each may have a draft.
-const NOTES: [&str; 11] = [
+const NOTES: [&str; 12] = [
     "anchors",
     "approved-roster.json",
     "archive",
@@ -40,6 +40,7 @@ const NOTES: [&str; 11] = [
     "label",
     "not-an-archive",
     "private",
+    "shunned.json",
     "watermark",
 ];
 

@@ -4,11 +4,11 @@
 //! whoever sent a false one is never heard again. An honest validator sends none, and the honest are a quorum.
 
 use crate::{
-    KeyHints, SIGNING, Settled, ShortKeys, ShortReceipt,
+    KeyHints, KeyList, SIGNING, Settled, ShortKeys, ShortReceipt,
     keys::{Checked, is_signed},
 };
 use blst::min_sig::AggregateSignature;
-use lantern_protocol::{BlsSignature, Network, ShortKey, Signed, ValidatorId};
+use lantern_protocol::{BlsSignature, Invalid, Network, ShortKey, Signed, ValidatorId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a gateway remembers between short receipts: each validator's first key, and who has lied.
@@ -40,6 +40,12 @@ impl Combiner {
         {
             self.liars.insert(seat);
         }
+    }
+
+    /// Takes each sound key of a saved `list`, whichever committee's it is. Fails if there is another.
+    pub fn recall(&mut self, network: &Network, list: &KeyList) -> Result<(), Invalid> {
+        let verdicts = list.keys.iter().map(|key| self.keys.learn(network, key));
+        Vec::from_iter(verdicts).into_iter().collect()
     }
 
     /// Whether to ask the validator in `seat` for its key.

@@ -65,6 +65,8 @@ pub enum Input {
     Located(Located),
     /// The operator now approves this draft of a roster, or none. A new validator approves none.
     Approved(Option<Verified<Roster>>),
+    /// Verified rosters, which the driver has fetched from a key that was not known.
+    Rosters(std::sync::Arc<lantern_protocol::Rosters>),
     /// The operator's settings have changed. A new validator has the defaults.
     Defences(Defences),
     /// What the clocks said at some moments, oldest first, to a thread of this process that does nothing else.

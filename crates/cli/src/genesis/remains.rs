@@ -32,7 +32,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let network = args.folder.genesis()?;
+    // The sources may hold rosters that must not be kept, such as those of another history.
+    let network = args.folder.genesis()?.apart();
     let file = args.out.display();
     ensure!(!args.out.exists(), "{file} exists; give another --out");
 

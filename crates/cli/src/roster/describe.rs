@@ -41,7 +41,7 @@ pub async fn run(args: DescribeArgs, out: Output) -> Result<()> {
     let config = args.validator.load()?;
     let folder = NetworkFolder::load(&config.network)?;
     let network = &folder.network;
-    let rosters = Survey::take(&folder, &config.network).await?.rosters;
+    let rosters = Survey::take(&folder).await?.rosters;
 
     let seat = match args.seat {
         Some(seat) => seat,

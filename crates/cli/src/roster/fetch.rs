@@ -7,7 +7,7 @@ use super::survey::{Survey, persist};
 use crate::{options::FolderOptions, output::Output};
 use anyhow::{Context as _, Result, bail};
 use futures_util::future::join_all;
-use lantern_net::{Dialer, NetworkFolder};
+use lantern_net::{Dialer, Kept, NetworkFolder};
 use lantern_protocol::{Rosters, ValidatorId};
 use serde_json::json;
 use std::fmt::Write as _;
@@ -15,17 +15,23 @@ use std::fmt::Write as _;
 pub async fn run(options: &FolderOptions, out: Output) -> Result<()> {
     let path = &options.network;
     let mut folder = options.load()?;
-    let mut rosters = NetworkFolder::load_rosters(path, &folder.network);
-    let survey = Survey::take(&folder, path).await?;
+    let survey = Survey::take(&folder).await?;
+    let rosters = folder.network.rosters();
     let mut pairs = rosters.open().iter().zip(survey.rosters.open());
     if let Some((saved, _)) = pairs.find(|(saved, open)| saved.roster != open.roster) {
+        let files = Kept::of(path, &folder.network);
+        let files = Vec::from_iter(
+            files
+                .files("rosters.json")
+                .map(|it| it.display().to_string()),
+        );
         bail!(
-            "the validators have opened another roster {} than the one in rosters.json, as they can after accepting a loss; \
-             if they did, delete that file, and fetch again",
-            saved.roster.number
+            "the validators have opened another roster {} than the one that is saved, as they can after accepting a loss; \
+             if they did, delete {}, and fetch again",
+            saved.roster.number,
+            files.join(" and ")
         );
     }
-    rosters.learn_all(survey.rosters.open().to_vec());
 
     let seats = (0..).take(folder.network.size());
     let named =

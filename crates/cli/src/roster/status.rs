@@ -75,7 +75,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let folder = args.folder.load()?;
     let mut shown = None;
     loop {
-        let survey = Survey::take(&folder, &args.folder.network).await?;
+        let survey = Survey::take(&folder).await?;
         let status = Status::of(&folder.network, &survey);
         if shown.as_ref() != Some(&status) {
             out.print(&status, status.prose(&survey));

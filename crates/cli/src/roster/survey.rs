@@ -3,12 +3,13 @@
 use crate::outsider::Outsider;
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
+use lantern_client::Client;
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
     Network, Rank, Roster, Rosters, ValidatorId,
     wire::{Reply, Request, RosterPage},
 };
-use std::{cell::RefCell, path::Path, time::Duration};
+use std::{cell::RefCell, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// How long validators have to answer, and how long the rest have once a quorum has.
@@ -30,27 +31,32 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Asks at the addresses of the `folder` at `path`, and at those of its saved rosters.
-    pub async fn take(folder: &NetworkFolder, path: &Path) -> Result<Self> {
+    /// Asks at the addresses of `folder`, and at those of its rosters. Its network follows what is proved.
+    pub async fn take(folder: &NetworkFolder) -> Result<Self> {
         let rosters = RefCell::new(Rosters::new(&folder.network));
         let mut answers = vec![Answer::Silent; folder.network.size()];
-        let mut known = NetworkFolder::load_rosters(path, &folder.network);
         loop {
-            ask_the_silent(folder, &known, &rosters, &mut answers).await;
+            let known = folder.network.rosters();
+            ask_the_silent(folder, &rosters, &mut answers).await;
+            // Gateways can say where validators have gone.
+            if answers.iter().all(|answer| *answer == Answer::Silent)
+                && let Ok(client) = Client::new(folder.network.clone(), &folder.peers.gateways)
+            {
+                client.fetch_rosters().await;
+            }
             // Some may have moved since, or been replaced by keys that know of more.
-            let learned = rosters.borrow().clone();
+            let learned = folder.network.rosters();
             if learned.number() <= known.number() {
                 break;
             }
             for seat in learned.committee().differences(known.committee()) {
                 answers[usize::from(seat)] = Answer::Silent;
             }
-            known = learned;
         }
 
         ensure!(
             answers.iter().any(|answer| *answer != Answer::Silent),
-            "no validator answered; check the connection, and peers.toml. If all their keys have changed, get the newest network folder"
+            "no validator answered; check the connection, and peers.toml. If they have all moved, get the newest network folder"
         );
         let rosters = rosters.into_inner();
         Ok(Self { rosters, answers })
@@ -100,7 +106,7 @@ pub async fn shows_approval(
 ) -> bool {
     let learned = RefCell::new(rosters.clone());
     let watch = async {
-        while let Ok(Answer::Page(page)) = ask(folder, rosters, &learned, id).await {
+        while let Ok(Answer::Page(page)) = ask(folder, &learned, id).await {
             if page.approved == Some(draft.id()) || page.rank >= Rank::open(draft.number) {
                 return true;
             }
@@ -125,7 +131,6 @@ pub async fn persist<T, E, Call: Future<Output = Result<T, E>>>(
 
 async fn ask_the_silent(
     folder: &NetworkFolder,
-    moves: &Rosters,
     rosters: &RefCell<Rosters>,
     answers: &mut [Answer],
 ) {
@@ -133,7 +138,7 @@ async fn ask_the_silent(
         .zip(&*answers)
         .filter(|(_, it)| **it == Answer::Silent);
     let mut asking: FuturesUnordered<_> = silent
-        .map(|(id, _)| async move { (id, persist(|| ask(folder, moves, rosters, id)).await) })
+        .map(|(id, _)| async move { (id, persist(|| ask(folder, rosters, id)).await) })
         .collect();
 
     let mut deadline = Instant::now() + TIMEOUT;
@@ -151,14 +156,10 @@ async fn ask_the_silent(
 
 async fn ask(
     folder: &NetworkFolder,
-    moves: &Rosters,
     rosters: &RefCell<Rosters>,
     id: ValidatorId,
 ) -> Result<Answer> {
-    let dialer = folder.dialer(id, None);
-    dialer.follow(moves, id);
-    let connection = dialer.connect().await?;
-    let mut outsider = Outsider::new(folder, connection);
+    let mut outsider = Outsider::connect(folder, id).await?;
     loop {
         let asked = rosters.borrow().rank();
         let Reply::Rosters(mut page) = outsider.ask(Request::Rosters(asked)).await? else {

@@ -86,6 +86,42 @@ async fn what_a_command_saves_is_synced_with_its_folder() {
     );
 }
 
+/// Z7089.
+#[tokio::test]
+async fn a_store_that_goes_back_in_place_brings_back_no_approval() {
+    let mut cluster = Cluster::new().await;
+    let port = reserve_port();
+    let run = async |cluster: &Cluster, command: &str| {
+        let attempt = async || cluster.lantern(0, command).status.success().then_some(());
+        eventually(command, attempt).await;
+    };
+    let describe = format!("roster describe --endpoint {}", port.local_addr().unwrap());
+    run(&cluster, &describe).await;
+    run(&cluster, "roster draft --network ../network seat.json").await;
+    run(&cluster, "roster approve roster.json").await;
+    let approval = cluster.path(0, "store/approved-roster.json");
+    let draft = fs::read(&approval).unwrap();
+
+    run(&cluster, "roster revoke").await;
+    cluster.kill(&[0]);
+    fs::write(&approval, draft).unwrap();
+    cluster.restart(&[0]).await;
+    let is_refused = async || cluster.log(0).contains("has been revoked").then_some(());
+    eventually("the approval is refused", is_refused).await;
+
+    let stage = |cluster: &Cluster| {
+        let status = cluster.lantern(0, "roster status --json --network ../network");
+        serde_json::from_slice::<serde_json::Value>(&status.stdout).unwrap_or_default()["stage"]
+            .clone()
+    };
+    eventually("idle", async || (stage(&cluster) == "idle").then_some(())).await;
+    run(&cluster, "roster approve roster.json").await;
+    eventually("approving", async || {
+        (stage(&cluster) == "approving").then_some(())
+    })
+    .await;
+}
+
 /// Z1440 and Z1642.
 #[tokio::test]
 async fn an_approval_outlasts_a_restart_and_not_a_restore() {

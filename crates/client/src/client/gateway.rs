@@ -1,9 +1,9 @@
 //! One gateway, over HTTP. Whatever it sends is bounded in size, and none of it is checked here.
 
-use super::{connections::Connections, follower::Follower, record::Record};
+use super::{connections::Connections, record::Record};
 use crate::{Error, Hint, UrlKind};
 use lantern_protocol::{
-    Equivocation, Receipt, SignedTransfer,
+    Equivocation, Network, Receipt, SignedTransfer,
     api::{BINARY, Code, Problem},
     decode,
 };
@@ -71,7 +71,7 @@ pub enum Form<T> {
 pub struct Gateway {
     pub url: Arc<str>,
     pub record: Record,
-    pub(super) follower: Arc<Follower>,
+    pub(super) network: Arc<Network>,
     /// Indexers are not told which committee the client knows.
     is_indexer: bool,
     connections: Arc<Connections>,
@@ -82,7 +82,7 @@ pub struct Gateway {
 impl Gateway {
     pub(super) fn all(
         urls: &[impl AsRef<str>],
-        follower: &Arc<Follower>,
+        network: &Arc<Network>,
     ) -> Result<Vec<Self>, Error> {
         let urls: Vec<_> = urls
             .iter()
@@ -107,7 +107,7 @@ impl Gateway {
             .map(|(&url, record)| Self {
                 record,
                 url: url.into(),
-                follower: follower.clone(),
+                network: network.clone(),
                 is_indexer: false,
                 connections: clients[&UrlKind::of(url)].clone(),
                 authorization: None,
@@ -115,10 +115,9 @@ impl Gateway {
             .collect())
     }
 
-    /// The same server, as an indexer of the client that has this `follower`.
-    pub(super) fn as_indexer(&self, follower: &Arc<Follower>) -> Self {
+    /// The same server, as an indexer.
+    pub(super) fn as_indexer(&self) -> Self {
         Self {
-            follower: follower.clone(),
             is_indexer: true,
             ..self.clone()
         }
@@ -209,7 +208,7 @@ impl Gateway {
 
     /// The response to `request`, whatever its status.
     pub async fn respond(&self, request: RequestBuilder) -> Result<Response, Miss> {
-        let committee = || Some(self.follower.network.committee().number()).filter(|&it| it > 0);
+        let committee = || Some(self.network.committee().number()).filter(|&it| it > 0);
         // Once keys have changed, a gateway serves only those who say that they know.
         if let Some(again) = request.try_clone().filter(|_| committee().is_none()) {
             let response = self.exchange(again).await?;

@@ -5,7 +5,6 @@
 
 use super::{
     Client, Counted,
-    follower::Follower,
     gateway::{Gateway, Miss},
 };
 use crate::Error;
@@ -68,20 +67,13 @@ impl History {
         network: impl Into<Arc<Network>>,
         indexers: &[impl AsRef<str>],
     ) -> Result<Self, Error> {
-        Self::following(&Follower::new(network.into()), indexers)
-    }
-
-    pub(super) fn following(
-        follower: &Arc<Follower>,
-        indexers: &[impl AsRef<str>],
-    ) -> Result<Self, Error> {
         if indexers.is_empty() {
             return Err(Error::NoIndexer);
         }
-        let client = Client::new(follower.network.clone(), indexers)?;
+        let client = Client::new(network, indexers)?;
         Ok(Self(Client {
             has_pulses: false,
-            gateways: (client.gateways.iter().map(|it| it.as_indexer(follower))).collect(),
+            gateways: client.gateways.iter().map(Gateway::as_indexer).collect(),
             ..client
         }))
     }

@@ -5,19 +5,16 @@
 
 use super::{
     Client,
-    follower::Follower,
     gateway::{Gateway, Miss},
 };
-use lantern_protocol::{Invalid, Network, ProvedRoster, Verified, Verify, api::RosterList};
+use lantern_protocol::{Invalid, ProvedRoster, Verified, Verify, api::RosterList};
 use reqwest::StatusCode;
 use tokio::sync::Notify;
 
 impl Client {
-    /// Calls `keep` whenever this client has learnt that keys have changed. It should save [`Network::rosters`], as
-    /// `NetworkFolder::keep_rosters` does, so that no later start takes a read from keys that have been replaced.
-    pub fn keeping_rosters(self, keep: impl Fn(&Network) + Send + Sync + 'static) -> Self {
-        self.follower.keeper.get_or_init(|| Box::new(keep));
-        self
+    /// Asks every gateway for the rosters, and takes in those that it lacks.
+    pub async fn fetch_rosters(&self) {
+        self.follow_until(|| false).await;
     }
 
     /// Verifies a `proof` that came from elsewhere. If its signers are newer than any that are known, it asks for the rosters.
@@ -60,27 +57,16 @@ impl Client {
 impl Gateway {
     /// Takes in the rosters that this server has and the client lacks.
     pub(super) async fn follow_rosters(&self) -> Result<(), Miss> {
-        let Follower { network, keeper } = &*self.follower;
         loop {
-            let before = network.rosters();
-            let request = self.request(&format!("/v1/rosters?after={}", before.number()));
+            let after = self.network.rosters().number();
+            let request = self.request(&format!("/v1/rosters?after={after}"));
             let response = self.exchange(request).await?;
             if response.status() != StatusCode::OK {
                 return Err(self.problem(response).await);
             }
-            let RosterList { mut rosters } = self.body(response).await?;
-            rosters.truncate(ProvedRoster::PAGE);
-            let verdict = network.learn(rosters);
-
-            let now = network.rosters();
-            if let Some(keep) = keeper
-                .get()
-                .filter(|_| now.committee() != before.committee())
-            {
-                keep(network);
-            }
-            verdict.map_err(|invalid| self.lied(invalid))?;
-            if usize::from(now.number() - before.number()) < ProvedRoster::PAGE {
+            let RosterList { rosters } = self.body(response).await?;
+            let count = self.network.learn_page(after, rosters);
+            if count.map_err(|invalid| self.lied(invalid))? < ProvedRoster::PAGE {
                 return Ok(());
             }
         }
@@ -88,7 +74,7 @@ impl Gateway {
 
     /// Asks for the rosters, if this server has shown a proof by a `committee` that is newer than any known.
     pub(super) async fn learn_of(&self, committee: u16) -> Result<(), Miss> {
-        if committee > self.follower.network.rosters().number() {
+        if committee > self.network.rosters().number() {
             self.follow_rosters().await?;
         }
         Ok(())

@@ -32,15 +32,19 @@ impl Following {
         }
     }
 
+    /// Takes in what the `links` have fetched from keys that were not known. Returns whether that moved the chain on.
+    pub fn learn_from(&mut self, links: &[Link]) -> bool {
+        let fetched = links.first().and_then(|link| link.dialer().rosters());
+        fetched.is_some_and(|fetched| self.follower.learn(&fetched))
+    }
+
     /// The chain has moved on.
     pub fn publish(&self, links: &[Link]) {
         let rosters = self.follower.rosters();
         if rosters.number() > self.rosters.send_replace(rosters.clone()).number() {
             let (roster, protocol) = (rosters.number(), rosters.protocol().0);
             tracing::info!(roster, protocol, "a roster is open");
-            for (seat, link) in (0..).zip(links) {
-                link.dialer().follow(rosters, seat);
-            }
+            links.iter().for_each(|link| link.dialer().follow(rosters));
         }
     }
 }

@@ -5,17 +5,19 @@
 
 use super::{
     canvass::{Canvass, Heard},
+    heard_keys,
     message::Message,
     turns::Turns,
     workers::Workers,
 };
 use lantern_gateway_rules::Client;
+use lantern_net::Kept;
 use lantern_protocol::{Network, Occasion, Receipt, Verified, encode};
-use lantern_short::{Combiner, KeyHints, KeyList, Settled, ShortReceipt};
+use lantern_short::{Combiner, KeyHints, Settled, ShortKeys, ShortReceipt};
 use parking_lot::Mutex;
 use std::{
     io,
-    sync::{Arc, mpsc::Sender},
+    sync::{Arc, OnceLock, mpsc::Sender},
     time::Duration,
 };
 use tokio::{
@@ -40,8 +42,9 @@ pub struct Shortener {
     inbox: Sender<Message>,
     turns: Turns,
     thread: Workers,
-    /// Only that thread locks it.
+    /// Only that thread locks it, once the gateway serves.
     combiner: Arc<Mutex<Combiner>>,
+    kept: Arc<OnceLock<Kept>>,
 }
 
 impl Shortener {
@@ -52,7 +55,14 @@ impl Shortener {
             turns: Turns::default(),
             thread: Workers::new("short receipts", 1)?,
             combiner: Arc::default(),
+            kept: Arc::default(),
         })
+    }
+
+    /// Loads the keys that are `kept`, and saves new ones there from now on.
+    pub fn keep_keys(&self, kept: Kept) {
+        let kept = self.kept.get_or_init(|| kept);
+        heard_keys::load(kept, &mut self.combiner.lock(), &self.network);
     }
 
     /// The short form of `receipt`, unless too few validators whose keys are `wanted` give true shares in time.
@@ -71,9 +81,10 @@ impl Shortener {
                 }
                 let (heard, wanted) = (answers.borrow_and_update().clone(), wanted.clone());
                 let settled = Settled::of(&self.network, &receipt, heard.occasion.as_ref()?);
+                let kept = self.kept.clone();
                 let made = self.work(move |combiner, network| {
                     let known_liars = combiner.liars().len();
-                    learn(combiner, network, &heard)?;
+                    learn(combiner, network, &heard, kept.get())?;
                     let made = combiner.combine(network, settled, &heard.shares, wanted.as_ref());
                     if combiner.liars().len() > known_liars {
                         tracing::warn!(validators = ?combiner.liars(), "sent false shares of short receipts");
@@ -89,17 +100,17 @@ impl Shortener {
     }
 
     /// The keys that it has, once it has asked for those that it lacks.
-    pub async fn keys(&self, client: Client) -> Option<KeyList> {
+    pub async fn keys(&self, client: Client) -> Option<ShortKeys> {
         let mut answers = timeout(PATIENCE, self.canvass(client, None)).await.ok()??;
         let all_answer = async { while answers.changed().await.is_ok() {} };
         _ = timeout(KEYS_PATIENCE, all_answer).await;
 
-        let heard = answers.borrow().clone();
-        let list = self.work(move |combiner, network| {
-            learn(combiner, network, &heard);
-            combiner.keys().list()
+        let (heard, kept) = (answers.borrow().clone(), self.kept.clone());
+        let keys = self.work(move |combiner, network| {
+            learn(combiner, network, &heard, kept.get());
+            combiner.keys().clone()
         });
-        list.await
+        keys.await
     }
 
     /// Asks, in `client`'s turn, for the keys that are lacking, and for shares of `receipt`.
@@ -149,7 +160,12 @@ impl Shortener {
 }
 
 /// Fails if the committee has changed since that was `heard`. A retired key's share would pass for its successor's lie.
-fn learn(combiner: &mut Combiner, network: &Network, heard: &Heard) -> Option<()> {
+fn learn(
+    combiner: &mut Combiner,
+    network: &Network,
+    heard: &Heard,
+    kept: Option<&Kept>,
+) -> Option<()> {
     let committee = match heard.occasion.as_ref()? {
         Occasion::Dated(_) => 0,
         Occasion::Lineup(lineup) => lineup.committee(),
@@ -157,6 +173,9 @@ fn learn(combiner: &mut Combiner, network: &Network, heard: &Heard) -> Option<()
     (combiner.follow(network) == committee).then(|| {
         for (&seat, key) in &heard.keys {
             combiner.learn(network, seat, key);
+        }
+        if let Some(kept) = kept.filter(|_| !heard.keys.is_empty()) {
+            heard_keys::save(kept, combiner.keys().list());
         }
     })
 }

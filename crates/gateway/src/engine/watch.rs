@@ -22,6 +22,8 @@ pub struct Snapshot {
     pub status: NetworkStatus,
     pub meter: Meter,
     pub has_backlog: bool,
+    /// How many keys in office it has caught.
+    pub double_voters: usize,
     /// By validator.
     pub links: Vec<Counts>,
     pub packing: Totals,
@@ -54,7 +56,8 @@ impl Watch {
 
     pub fn catch(&mut self, proof: DoubleVote) {
         self.caught.send_if_modified(|caught| {
-            let new = caught.iter().all(|known| known.voter != proof.voter);
+            let key = proof.accused(&self.network);
+            let new = (caught.iter()).all(|known| known.accused(&self.network) != key);
             if new {
                 tracing::error!(
                     validator = proof.voter,
@@ -107,7 +110,9 @@ impl Watch {
             double_votes: self.caught.borrow().clone(),
         };
 
+        let in_office = (status.double_votes.iter()).filter(|it| it.is_in_office(&self.network));
         Snapshot {
+            double_voters: in_office.count(),
             status,
             meter,
             unconfirmed: self.unconfirmed.clone(),

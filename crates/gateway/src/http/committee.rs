@@ -7,7 +7,6 @@ use super::extract::Fault;
 use crate::{Engine, problem::problem};
 use axum::{
     extract::{MatchedPath, Request, State},
-    http::Uri,
     middleware::Next,
     response::{IntoResponse as _, Response},
 };
@@ -27,10 +26,26 @@ const UNPROVED: [&str; 10] = [
     "/ready",
 ];
 
-/// Whether whoever asks for `uri` can verify what the committee signs.
-pub fn can_verify(engine: &Engine, uri: &Uri) -> bool {
-    let mut pairs = uri.query().unwrap_or_default().split('&');
-    pairs.any(|pair| pair.starts_with("committee=")) || engine.network().committee().number() == 0
+/// Whether a request with this `query` says that its sender follows rosters.
+pub fn follows(query: Option<&str>) -> bool {
+    let mut pairs = query.unwrap_or_default().split('&');
+    pairs.any(|pair| pair.starts_with("committee="))
+}
+
+/// Whether whoever asks with this `query` can verify what the committee signs.
+pub fn can_verify(engine: &Engine, query: Option<&str>) -> bool {
+    follows(query) || engine.network().committee().number() == 0
+}
+
+/// Ends once that is no longer so. A stream or a feed must end then, and its client gets the refusal when it comes again.
+pub fn outdated(engine: &Engine, query: Option<&str>) -> impl Future<Output = ()> + use<> {
+    let change = (!follows(query)).then(|| engine.first_change_of_keys());
+    async {
+        match change {
+            Some(change) => change.await,
+            None => std::future::pending().await,
+        }
+    }
 }
 
 pub async fn check(
@@ -39,10 +54,25 @@ pub async fn check(
     request: Request,
     next: Next,
 ) -> Response {
-    if can_verify(&engine, request.uri()) || UNPROVED.contains(&route.as_str()) {
-        return next.run(request).await;
+    let query = request.uri().query();
+    if follows(query) || UNPROVED.contains(&route.as_str()) {
+        next.run(request).await
+    } else if can_verify(&engine, query) {
+        unless_outdated(&engine, false, next.run(request).await)
+    } else {
+        refusal(&engine)
     }
+}
 
+/// `response`, unless keys have changed while it was made, for a client that `follows` no rosters.
+pub fn unless_outdated(engine: &Engine, follows: bool, response: Response) -> Response {
+    match follows || can_verify(engine, None) {
+        true => response,
+        false => refusal(engine),
+    }
+}
+
+fn refusal(engine: &Engine) -> Response {
     let committee = engine.network().committee().number();
     let detail =
         "validators' keys have changed; upgrade this program, so that it follows the rosters";

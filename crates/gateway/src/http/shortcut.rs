@@ -21,16 +21,17 @@ use lantern_http::{Caller, Handling};
 
 pub fn pay(engine: &Engine, caller: &Caller, parts: &Parts, body: &[u8]) -> Option<Handling> {
     let is_payment = parts.method == Method::POST && parts.uri.path() == "/v1/transfers";
-    if !is_payment || !committee::can_verify(engine, &parts.uri) {
+    if !is_payment || !committee::can_verify(engine, parts.uri.query()) {
         return None;
     }
     let signed = Body(parse(body).ok()?);
     let (engine, caller) = (Charged(engine.for_client(caller.client())), caller.clone());
+    let (own, follows) = (engine.0.clone(), committee::follows(parts.uri.query()));
     let (form, version) = (Form::accepted_by(&parts.headers), parts.version);
 
     Some(Box::pin(async move {
         let answer = routes::pay(engine, Extension(caller), form, signed).await;
-        let mut response = answer.into_response();
+        let mut response = committee::unless_outdated(&own, follows, answer.into_response());
         for name in [ACCESS_CONTROL_ALLOW_ORIGIN, ACCESS_CONTROL_EXPOSE_HEADERS] {
             (response.headers_mut()).insert(name, HeaderValue::from_static("*"));
         }

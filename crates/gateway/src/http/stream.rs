@@ -4,6 +4,7 @@
 //! the client by the byte until it is written, so a client that stops reading is cut off.
 
 use super::{
+    committee,
     extract::{Charged, Fault},
     openapi::Problems,
 };
@@ -35,15 +36,28 @@ const ENDED: Close = Close {
     responses((status = 101, description = "It is open"), Problems),
 )]
 pub async fn open(Charged(engine): Charged, request: Request) -> Result<Response, Fault> {
-    let session = move |receiver, sender| serve(engine, receiver, sender);
+    let outdated = committee::outdated(&engine, request.uri().query());
+    let session = move |receiver, sender| serve(engine, receiver, sender, outdated);
     websocket::accept(request, MAX_MESSAGE, session).map_err(Fault::invalid)
 }
 
-async fn serve(engine: Engine, receiver: Receiver, sender: Sender) -> Close {
+async fn serve(
+    engine: Engine,
+    receiver: Receiver,
+    sender: Sender,
+    outdated: impl Future<Output = ()>,
+) -> Close {
     let (submitter, outcomes) = engine.stream();
+    let exchange = async {
+        tokio::select! {
+            close = read(receiver, submitter) => close,
+            close = write(outcomes, sender) => close,
+        }
+    };
     tokio::select! {
-        close = read(receiver, submitter) => close,
-        close = write(outcomes, sender) => close,
+        biased;
+        () = outdated => ENDED,
+        close = exchange => close,
     }
 }
 

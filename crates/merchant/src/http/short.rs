@@ -9,7 +9,7 @@ use axum::{
 use lantern_client::short::{
     Code as _, KeyList, Refusal, Settled, ShortKeys, ShortReceipt, Shortened,
 };
-use lantern_net::NetworkFolder;
+use lantern_net::Kept;
 use lantern_protocol::{Address, Millis, Network, Transfer};
 use serde::Serialize;
 use std::{sync::Arc, time::Duration};
@@ -124,17 +124,21 @@ async fn with_keys<T: Send + 'static>(
 ) -> Result<T, Error> {
     let mut keys = merchant.short_keys.clone().lock_owned().await;
     let network = merchant.client.network().clone();
-    let folder = merchant.config.network.clone();
+    let kept = Kept::of(&merchant.config.network, &network);
     let task = tokio::task::spawn_blocking(move || {
-        let mut learn = || -> Result<(), Box<dyn std::error::Error>> {
-            let list = serde_json::from_slice(&std::fs::read(folder.join(KeyList::FILE))?)?;
-            if keys.learn_all(&network, &list).is_err() {
+        if kept.files(KeyList::FILE).next().is_none() {
+            return Err(Error::NoShortKeys("there is no such file".into()));
+        }
+        let mut errors = kept.read(KeyList::FILE, |list| {
+            keys.learn_all(&network, &list).or_else(|_| {
                 // Whoever saved a newcomer's key has saved its roster too.
-                NetworkFolder::load_rosters(&folder, &network);
-            }
-            Ok(keys.learn_all(&network, &list)?)
-        };
-        learn().map_err(|cause| Error::NoShortKeys(cause.to_string()))?;
+                kept.load_rosters(&network);
+                keys.learn_all(&network, &list)
+            })
+        });
+        if let Some(error) = errors.pop() {
+            return Err(Error::NoShortKeys(error.to_string()));
+        }
         Ok(work(&keys, &network))
     });
     task.await.expect("verifying does not panic")
@@ -152,9 +156,8 @@ pub async fn renew_keys(merchant: Arc<Merchant>) -> Result<(), Error> {
             && merchant.client.learn_short_keys(&mut keys).await.is_ok()
             && keys.seats_in_office(network) > known
         {
-            if let Err(error) = lantern_net::write_json(&folder.join(KeyList::FILE), &keys.list()) {
-                tracing::info!(%error, "cannot save the new short keys; run `lantern short-keys`");
-            }
+            let (kept, list) = (Kept::of(folder, network), keys.list());
+            _ = tokio::task::spawn_blocking(move || kept.write(KeyList::FILE, || Some(list))).await;
             *merchant.short_keys.lock().await = keys;
         }
     }

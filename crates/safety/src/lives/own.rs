@@ -302,6 +302,11 @@ impl Safety {
         self.lives.own.state.claimed.len()
     }
 
+    /// Whether it votes with a key that a roster brought in, on the first store that this has had. Each loss of one takes a jump.
+    pub fn is_newcomer(&self) -> bool {
+        self.is_admitted() && self.generation > 0 && self.admitted_life().number() < 2 * JUMP.start
+    }
+
     /// Logs a claim to a life above all that it knows of its seat. It makes none if the key has no life left, or no seat.
     pub fn claim_life(&mut self) {
         assert!(self.life().is_none());
