@@ -1,6 +1,28 @@
 # Z200: Power cuts in quick succession leave no time to pay
 
-> 2027-01-02, `f595b9b`. **Partly fixed.**
+> 2027-01-02, `f595b9b`. **Traced. What is left is a limit, if a second reader agrees.**
+
+**Traced for 0.4.0.** These are all the runs, of release builds, unchanged and with no anchors. Other work kept the machine's load between 30 and 240. No money was lost or spent twice. In the two starved runs, some reads were flagged as undecided, and their lists got no answer.
+
+| Build | Shared cores | Result | The slowest payment, in s |
+|---|---|---|---|
+| `3d85936a` | 10 | Passed | 18.2 |
+| `3d85936a` | 4 | **Failed:** a read took 30.1 s. And after its clock jumped, a `joining` validator showed an account, which was [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 20.6 |
+| `7632d766` | 3 | **Failed:** 251,000 of 396,000 were confirmed, and 2,564 were told `receipt_expired` | |
+| `7632d766` | 2 | **Failed:** 115,000 were confirmed | |
+| With [quicker reports](Z7691-a-recovery-is-slower-than-0.2.0s.md) | 10 | **Failed,** passed, passed | **30.8**; 24.7; 18.2 |
+
+There are two causes.
+
+**The liar chooses when a reboot of all ends.** That needs its report. In the run of 30.8 s, nobody was admitted in either of the 8 s between the cuts at 65, 76 and 87, and every payment was confirmed afterwards. The logs do not say which lies it told.
+It tells another every 1 to 4 s. In the simulator, among four, a reboot takes about a second beside most. It takes 3 to 5 s beside `forges`, 7 s beside `slow`, and never ends beside `stalls` or `lies-in-recovery`. Beside the changing liar, 60 reboots took 0.6 to 8.1 s.
+We guessed that some lie had a lasting effect, such as a phantom in its feed. None has: `waits::a_reboot_of_all_ends_soon_after_its_liar_stops_lying`.
+
+**The proof that no design is sure to pass.** From second 64.65 until 94.65, every honest validator that runs has rebooted. The liar may keep to `stalls` for all that time, and then looks like an honest validator whose answers are slow.
+By [U36](U36-a-mass-reboot-beside-a-dark-validator.md), no safe design with no anchors votes meanwhile: three of the nine could have old disks, and have certified a payment with that one and three liars. So the payments of second 64.65 miss their 30 s. That shows no more than a chance of failing. A design with fewer round trips would fail less often than ours.
+
+**Payments that never got a receipt had settled, and their receipts had been pruned.** The lab now says so. The budget is 32 MiB, of which two states take 13, and a checkpoint comes every 4 s. On a starved machine, a sender's next try can come later than the log lasts.
+The scenario has no vault or indexer. A real network has a budget of gigabytes, and must choose where receipts go. It did not show with four cores or more.
 
 **Since [lineups](../decisions/lineups.md), on 2027-01-10.** A reboot of all takes a few round trips, and no wait for clocks. `with_no_anchors_power_cuts_in_quick_succession_leave_time_to_pay` passes. That is the simulator. **On real processes, the unchanged scenario passes only sometimes.** All runs were release builds, on a machine whose cores other work kept full, and every promise of safety held.
 

@@ -36,7 +36,7 @@ We added one thing to the patch: a claim now leaves as soon as it is durable, an
 
 ## What stands in the way of 7 s
 
-0.2.0 recovered in 7.2 s. With the default genesis the grace alone is 8 s, and a voter reports a second after its floor has risen, so that most of its locks have settled. Less than 9 s needs smaller bounds in the genesis, or a liar that can void slow batches.
+0.2.0 recovered in 7.2 s. With the default genesis the grace alone is 8 s, and a voter reports a second after its floor has risen, so that most of its locks have settled. That second has [since gone](../bugs/Z7691-a-recovery-is-slower-than-0.2.0s.md). Less than 8 s needs smaller bounds in the genesis, or a liar that can void slow batches.
 
 Graces and gathered reports are still only in memory, so installing a checkpoint drops them.
 
@@ -52,3 +52,10 @@ Graces and gathered reports are still only in memory, so installing a checkpoint
 
 So an idle machine does not show the stall, and these runs show only that nothing got worse. The stall came on busy machines. That it is mended rests on the tester's runs of its patch, on the traps, and on the one starved run, in which every recovery ended.
 The rule for claiming early has since become stricter, and about a second slower: see [Z7060](../bugs/Z7060-a-standby-claims-before-it-has-caught-up.md).
+
+## `every-fault` in CI
+
+[`sim/tests/every_fault.rs`](../../crates/sim/tests/every_fault.rs) reads the scenario's file, and plays its timetable against the real rules and the `worst` liar, with ten payments a second. The median took 175 ms and the slowest 8.1 s, against 1 and 16. It took 80 s of one busy core.
+A damaged log is played as a declared loss, a starved validator as one with a queue, and a paused gateway as one that is cut off.
+
+The real run measures the machine too. With [quicker reports](../bugs/Z7691-a-recovery-is-slower-than-0.2.0s.md), on ten cores at a load of 200, it **failed** P5 and both limits: the slowest payment took 60 s. All four recoveries ended, every payment was confirmed, and nine ledgers were compared. So it can run only where nothing else does, and CI does not run it.

@@ -100,3 +100,22 @@ fn a_record_that_is_listed_and_cannot_be_read_holds_up_no_recovery() {
 fn even_if_its_sender_has_split_the_votes() {
     assert!(recovers_beside_a_damaged_record(true), "it never recovers");
 }
+
+/// Bug Z200. A reboot of all needs the liar's report, so the liar chooses when it ends. But no lie has a lasting effect.
+#[test]
+fn a_reboot_of_all_ends_soon_after_its_liar_stops_lying() {
+    use lantern_sim::liars::Kind;
+    for &kind in Kind::ALL {
+        let mut cluster = of_four();
+        cluster.corrupt(LIAR, Some(kind));
+        cluster.run(2_000);
+        HONEST.iter().for_each(|&id| reboot(&mut cluster, id));
+        cluster.cut(0, 1);
+        cluster.run(4_000);
+        cluster.heal();
+        let all_vote = |it: &Cluster| HONEST.iter().all(|&id| it.is_voting(id));
+        assert!(kind != Kind::Stalls || !cluster.run_until(30_000, all_vote));
+        cluster.corrupt(LIAR, None);
+        assert!(cluster.run_until(3_000, all_vote), "after {kind}");
+    }
+}
