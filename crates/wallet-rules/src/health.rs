@@ -95,10 +95,15 @@ impl Health {
 
     /// How it is. One that was silent ails until it answers again.
     pub fn condition(&self, now: Duration) -> Condition {
-        match self.open {
-            Some((_, asked)) if now >= asked + self.patience() => Condition::Ailing,
-            _ => self.found.map_or(Condition::Ready, |(found, _)| found),
+        match self.is_silent(now) {
+            true => Condition::Ailing,
+            false => self.found.map_or(Condition::Ready, |(found, _)| found),
         }
+    }
+
+    /// Whether its open pulse is overdue.
+    pub fn is_silent(&self, now: Duration) -> bool {
+        (self.open).is_some_and(|(_, asked)| now >= asked + self.patience())
     }
 
     fn patience(&self) -> Duration {

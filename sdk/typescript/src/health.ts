@@ -18,6 +18,8 @@ const FIRST_ROUND_TRIP_MS = 300;
 const COLD_ROUND_TRIPS = 4;
 /** How long a distance is believed. A wallet may have moved since. */
 const DISTANCE_LASTS_MS = 300_000;
+/** A gateway that is silent this long after another has answered is not waited for. */
+const GRACE_MS = 500;
 
 /** A gateway is `busy` if it has a backlog, and `ailing` if it is silent or has no quorum. */
 export type Condition = "ready" | "busy" | "ailing";
@@ -41,6 +43,8 @@ export class Pulses {
   readonly #gateways: Map<string, Health>;
   readonly #ask?: Ask;
   readonly #detourMs: number;
+  /** The senders whose keys have other copies. No gateway is far for them. */
+  readonly copied = new Set<string>();
   readonly #listeners = new Set<() => void>();
   /** Ends open pulses once no call is left, so that they keep no program running. */
   #idle = new AbortController();
@@ -66,9 +70,24 @@ export class Pulses {
     return answer?.condition === "ready" && answer.isPulse;
   }
 
+  /** Resolves once `url` leaves a pulse unanswered, or at `signal`. One that waits for its validators still answers those. */
+  async untilSilent(url: string, signal: AbortSignal): Promise<void> {
+    const health = this.#gateways.get(url)!;
+    const isSilent = () => performance.now() >= (health.began ?? Infinity) + patienceMs(health);
+    const watching = new AbortController();
+    void this.watch(
+      () => [url],
+      () => {},
+      watching.signal,
+    );
+    await sleep(GRACE_MS, signal);
+    while (!signal.aborted && !isSilent()) await sleep(PULSE_MS, signal);
+    watching.abort();
+  }
+
   /** The near gateways, then the far ones, then those that ail. Each group keeps its order in `ranked`. */
-  order(ranked: readonly string[]): string[] {
-    const [reachMs, now] = [this.#reachMs(), performance.now()];
+  order(sender: string, ranked: readonly string[]): string[] {
+    const [reachMs, now] = [this.copied.has(sender) ? Infinity : this.#reachMs(), performance.now()];
     const group = (url: string) => {
       const { found, began = now, distanceMs = found ? 0 : now - began } = this.#gateways.get(url)!;
       return found === "ailing" ? 2 : Number(distanceMs >= reachMs);
@@ -77,9 +96,9 @@ export class Pulses {
   }
 
   /** Waits until no open pulse can change the first of that order. */
-  async knowFirst(ranked: readonly string[], signal: AbortSignal): Promise<void> {
+  async knowFirst(sender: string, ranked: readonly string[], signal: AbortSignal): Promise<void> {
     while (!signal.aborted) {
-      const [first, second] = this.order(ranked);
+      const [first, second] = this.order(sender, ranked);
       const { found, began, distanceMs } = this.#gateways.get(first!)!;
       if (found || began === undefined || distanceMs !== undefined || this.ails(second!)) return;
       await sleep(DETOUR_MS / 8, signal);

@@ -100,6 +100,8 @@ export class Outbox {
   readonly #void: Folder<true>;
   /** What the account's owner has vouched for. */
   readonly #words: Folder<true>;
+  /** What has been seen of the key. */
+  readonly #seen: Folder<true>;
 
   constructor(store: Store, network: string, account: string) {
     const folder = <T>(name: string) => new Folder<T>(store, `${network}/${account}/${name}`);
@@ -116,6 +118,16 @@ export class Outbox {
     this.#handed = folder("handed");
     this.#void = folder("void");
     this.#words = folder("words");
+    this.#seen = folder("seen");
+  }
+
+  /** Notes that another copy of the key has paid. */
+  async noteCopy(): Promise<void> {
+    await this.#seen.create("copy", true);
+  }
+
+  async hasCopy(): Promise<boolean> {
+    return (await this.#seen.read("copy")) === true;
   }
 
   /** Notes the owner's word that no order from before the network was founded again will be repeated. */

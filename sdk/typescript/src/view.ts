@@ -93,6 +93,7 @@ export class View {
       this.#ahead = undefined;
       const { next, held } = balance;
       this.top = balance;
+      await this.#heedCopies(client, next);
       if (next === this.next && held === this.#held && this.closed.size === laneOf(next)) {
         if (balance.undecided) await this.look(client, next);
         return balance;
@@ -141,7 +142,9 @@ export class View {
   /** What an earlier read proves, if that and a gateway's glance can stand for a new one before paying `amount`. */
   async glance(client: Client, amount: bigint): Promise<Balance | undefined> {
     const balance = await this.#kept(amount);
-    if (!balance || (await client.glance(this.#address)) !== balance.next) return undefined;
+    if (!balance) return undefined;
+    await this.#heedCopies(client, balance.next);
+    if ((await client.glance(this.#address)) !== balance.next) return undefined;
     [this.next, this.top] = [balance.next, balance];
     return balance;
   }
@@ -280,6 +283,20 @@ export class View {
   async lacking(top: Row | undefined, from: number): Promise<number[]> {
     const rows = [...(top ? [top] : []), ...[...this.closed.values()].sort((a, b) => b.next - a.next)];
     return [...backwards(rows, await this.#statement.sent())].filter((sequence) => sequence >= from);
+  }
+
+  /** Tells `client` if another copy of the key took the slot before `next`, or was seen earlier. */
+  async #heedCopies(client: Client, next: number): Promise<void> {
+    if (next === 0) return;
+    if (!(await this.#outbox.hasCopy())) {
+      const claim = await this.#outbox.claimAt(next - 1);
+      const winner = (await this.#outbox.receipt(next - 1))?.inclusion.transfer;
+      const isOurs = claim && (claim.madeAt || claim.till);
+      if (isOurs && (!winner || upkeepOf(winner) || isSame(winner, claim.transfer))) return;
+      // A full disk must not hide the balance.
+      await this.#outbox.noteCopy().catch(() => {});
+    }
+    client.noteCopy(this.#address);
   }
 
   #hasSettled(sequence: number): boolean {

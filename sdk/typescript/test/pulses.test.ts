@@ -17,6 +17,7 @@ async function requests(
   t: TestContext,
   pulse: (place: number, now: number) => [Condition, number],
   spanMs = 4000,
+  hasCopy = false,
 ) {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   let now = 0;
@@ -27,6 +28,7 @@ async function requests(
     signal.throwIfAborted();
     return { condition, isPulse: true };
   });
+  if (hasCopy) pulses.copied.add(alice.address);
   const events: string[] = [];
   const hold = async (url: string, signal: AbortSignal) => {
     // Only a spare is asked this late.
@@ -47,6 +49,10 @@ test("a transfer goes to the first of the near gateways, not to the nearest", as
     await requests(t, (place) => ["ready", [220, 30, 5][place]!]),
     "ask 1, ask 2 at 0.8 s, ask 0 at 2.7 s",
   );
+});
+
+test("once the key has another copy, it goes to the first of all (Z3307)", async (t) => {
+  assert.equal(await requests(t, (place) => ["ready", [220, 30, 5][place]!], 700, true), "ask 0");
 });
 
 test("a gateway that hangs or loses its quorum is soon joined by one other", async (t) => {
@@ -112,4 +118,27 @@ test("a client remembers a gateway that has no quorum", async (t) => {
   };
   await client.submit(signTransfer(network, alice, transfer));
   assert.ok(asked.includes("pulse") && !asked.includes("transfers"));
+});
+
+test("a look gives up on a gateway whose pulse is silent, and on no other (Z5006)", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const pulses = new Pulses(urls, async (url, signal) => {
+    await sleep(url === urls[0] ? 9000 : 10, signal);
+    return { condition: url === urls[1] ? "ailing" : "ready", isPulse: true };
+  });
+  const [over, silent] = [new AbortController(), [] as string[]];
+  for (const url of urls) void pulses.untilSilent(url, over.signal).then(() => silent.push(url));
+  for (; now < 1500; now += 5, t.mock.timers.tick(5)) await new Promise(setImmediate);
+  assert.deepEqual(silent, [urls[0]]);
+  over.abort();
+});
+
+test("so it does not wait out a hung gateway's time (Z5006)", async (t) => {
+  const untilSilent = t.mock.method(Pulses.prototype, "untilSilent", async () => {});
+  const hung = await serve(t, async () => {});
+  const client = new Client(network, [await gateway(t, new Ledger()), hung]);
+  assert.deepEqual(await client.locks(alice.address), []);
+  assert.ok(untilSilent.mock.calls.some((call) => call.arguments[0] === hung));
 });

@@ -92,3 +92,16 @@ test("a call whose payment another copy has called off signs nothing more (Z5219
   await assert.rejects(open().pay(order(900)), { code: "cancelled" });
   assert.deepEqual([amounts(ledger), ledger.seen.size], [[1], 2]);
 });
+
+test("a store remembers that another copy has paid, and tells its client (Z3307)", async (t) => {
+  const { ledger, open } = await setUp(t);
+  const noted = t.mock.method(Client.prototype, "noteCopy").mock;
+  await open().pay(order(1));
+  await open().pay({ ...order(2), again: true });
+  assert.equal(noted.callCount(), 0);
+  ledger.submit(elsewhere(3, 1));
+  await open().pay(order(3));
+  noted.resetCalls();
+  await open().pay(order(4));
+  assert.deepEqual(noted.calls[0]?.arguments, [alice.address]);
+});

@@ -3,14 +3,17 @@
 //! Each pulse is a task of its own, so that a call which ends sooner still leaves the answer for the next.
 
 use super::{Client, gateway::Gateway, record::TAKING};
-use lantern_protocol::api::Pulse;
+use lantern_protocol::{Address, api::Pulse};
 use lantern_wallet_rules::{COPY_AFTER, Condition, Health, Outlook, until_next_pulse};
 use reqwest::StatusCode;
 use std::time::Duration;
 use tokio::{
     sync::watch,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
+
+/// A gateway that is silent this long after another has answered is not waited for.
+const GRACE: Duration = Duration::from_millis(500);
 
 /// One call's watch over the gateways that it waits for.
 pub struct Vigil<'a> {
@@ -46,6 +49,30 @@ impl Client {
             gateways: self.gateways.iter().map(health).collect(),
             detour: self.detour,
             now: self.gateways[0].record.origin.elapsed(),
+        }
+    }
+
+    /// The outlook for the transfers of `sender`.
+    pub(super) fn outlook_of(&self, sender: Address) -> Outlook {
+        let mut outlook = self.outlook();
+        if self.has_copy(sender) {
+            outlook.detour = Duration::MAX;
+        }
+        outlook
+    }
+
+    /// Ends once `gateway` leaves a pulse unanswered. One that waits for its validators, or has no quorum, still answers those.
+    pub(super) async fn until_silent(&self, gateway: &Gateway) {
+        loop {
+            sleep(GRACE / 5).await;
+            self.begin_pulse(gateway);
+            // This counts its own pauses, since a stall of the whole machine says nothing of the gateway.
+            for _ in 0..20 {
+                sleep(GRACE / 25).await;
+            }
+            if gateway.record.with(|health, now| health.is_silent(now)) {
+                return;
+            }
         }
     }
 

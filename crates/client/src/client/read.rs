@@ -7,7 +7,7 @@ use super::{
     gateway::{Form, Gateway, Miss},
 };
 use crate::Error;
-use futures_util::{StreamExt as _, TryStreamExt as _, future::join_all, stream};
+use futures_util::{FutureExt as _, StreamExt as _, TryStreamExt as _, future::join_all, stream};
 use lantern_protocol::{
     Address, Balance, CompactProof, MAX_QUERIES, MAX_RUN, ManyProof, ManyQuery, Nonce, Query,
     ReadProof, Signed, SignedTransfer, Slot, Undecided, UndecidedPage, Verify as _,
@@ -18,7 +18,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
-use tokio::time::timeout;
+use tokio::{sync::SetOnce, time::timeout};
 
 /// How long every gateway has to show an account's locks, if that is at most a quarter of the timeout. A gateway itself
 /// waits no longer for its validators.
@@ -218,7 +218,7 @@ impl Client {
         is_whole.map(|()| views)
     }
 
-    /// What the gateways answered, and an error unless one did and all had their time to.
+    /// What the gateways answered, and an error unless one did and all had their time to. One that hangs has little.
     pub(super) async fn ask_all<T, F: Future<Output = Result<T, Miss>>>(
         &self,
         attempt: impl Fn(Gateway) -> F,
@@ -226,9 +226,22 @@ impl Client {
         // A look that the time cuts short must not pass for a whole one, so it is never less than this.
         let look = (self.timeout / 4).clamp(LEAST_LOOK, LOOK.max(5 * self.hedge));
         let left = self.time_left();
-        let ask = |gateway| timeout(left, timeout(look, attempt(gateway)));
+        let has_first = &SetOnce::new();
+        let first = self.race(self.hedge, &attempt);
+        let first = first.inspect(|_| _ = has_first.set(()));
+        let ask = |gateway: Gateway| {
+            let view = timeout(look, attempt(gateway.clone()));
+            // Until one has answered, it may be the client's own link that is silent.
+            timeout(left, async move {
+                tokio::select! {
+                    biased;
+                    view = view => view.ok(),
+                    () = has_first.wait().then(|()| self.until_silent(&gateway)) => None,
+                }
+            })
+        };
         let others = join_all(self.gateways.iter().cloned().map(ask));
-        let (first, others) = tokio::join!(self.race(self.hedge, &attempt), others);
+        let (first, others) = tokio::join!(first, others);
 
         let is_late = others.iter().any(Result::is_err);
         let mut views: Vec<_> = others.into_iter().flatten().flatten().flatten().collect();

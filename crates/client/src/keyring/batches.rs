@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, Mutex, Weak},
 };
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     time::{Instant, sleep_until},
 };
 
@@ -19,8 +19,8 @@ pub struct Batches {
     transfers: Gathering<Outgoing>,
 }
 
-/// A transfer, its account, and whom to tell once its receipt is stored.
-type Outgoing = (SignedTransfer, u32, oneshot::Sender<()>);
+/// A transfer, its account, and whom to tell whether its receipt is stored. It may be, after a refusal.
+type Outgoing = (SignedTransfer, u32, watch::Sender<bool>);
 
 /// The batch that has yet to leave, which its task owns, and when the next may.
 struct Gathering<T>(Mutex<(Weak<Batch<T>>, Instant)>);
@@ -76,20 +76,23 @@ impl Keyring {
         (answered.await.unwrap_or_else(stopped)).map_err(Error::Unanswered)
     }
 
-    /// Sends a transfer that is in the outbox. Says whether its receipt now is too.
-    pub(super) async fn stream(&self, account: u32, signed: SignedTransfer) -> bool {
-        let (keyring, (confirm, confirmed)) = (self.clone(), oneshot::channel());
+    /// Sends a transfer that is in the outbox, while the answer is kept. That changes to false at a refusal, and to true once its
+    /// receipt is in the outbox too.
+    pub(super) fn stream(&self, account: u32, signed: SignedTransfer) -> watch::Receiver<bool> {
+        let (keyring, (confirm, confirmed)) = (self.clone(), watch::channel(false));
         let send = move |batch| keyring.send_batch(batch);
         (self.shared.batches.transfers).add((signed, account, confirm), send);
-        confirmed.await.is_ok()
+        confirmed
     }
 
     async fn send_batch(self, batch: Vec<Outgoing>) {
         // Of two for one slot, the first's caller has gone.
-        let mut waiting: HashMap<_, _> = (batch.into_iter())
+        let waiting: HashMap<_, _> = (batch.into_iter())
             .map(|it| (it.0.transfer.slot(), it))
             .collect();
         let transfers = waiting.values().map(|it| it.0).collect();
+        let waiting = Mutex::new(waiting);
+        let is_wanted = |slot: &_| lock(&waiting).get(slot).is_some_and(|it| !it.2.is_closed());
         let (outcomes, mut outcome) = mpsc::unbounded_channel();
         let (client, shared) = (self.client, Arc::downgrade(&self.shared));
         drop(self.shared);
@@ -98,12 +101,13 @@ impl Keyring {
                 let bundle = match streamed {
                     Streamed::Confirmed(bundle) => bundle,
                     Streamed::Refused(slot) => {
-                        waiting.remove(&slot);
+                        lock(&waiting).get(&slot).inspect(|it| _ = it.2.send(false));
                         continue;
                     }
                 };
                 let inclusions = bundle.inclusions.iter();
-                let sent = Vec::from_iter(inclusions.map(|it| waiting.remove(&it.transfer.slot())));
+                let sent =
+                    Vec::from_iter(inclusions.map(|it| lock(&waiting).remove(&it.transfer.slot())));
                 let accounts = Vec::from_iter(sent.iter().map(|it| Some(it.as_ref()?.1)));
                 let Some(shared) = shared.upgrade() else {
                     return;
@@ -111,11 +115,11 @@ impl Keyring {
                 tokio::spawn(async move {
                     let prove = move |db: &_| outbox::prove(db, &bundle, |at| accounts[at]);
                     if shared.outbox.run(prove).await.is_ok() {
-                        (sent.into_iter().flatten()).for_each(|it| _ = it.2.send(()));
+                        (sent.into_iter().flatten()).for_each(|it| _ = it.2.send(true));
                     }
                 });
             }
         };
-        tokio::join!(client.pay_each(transfers, outcomes), store);
+        tokio::join!(client.pay_each(transfers, outcomes, &is_wanted), store);
     }
 }

@@ -180,6 +180,15 @@ pub fn books(db: &Connection, account: u32, asked: Option<Asked<'_>>) -> Result<
     Ok(books)
 }
 
+/// Whether `account` was restored, or has a transfer from elsewhere.
+pub fn has_copy(db: &Connection, account: u32) -> Result<bool> {
+    let mut select = db.prepare_cached(
+        "SELECT 1 FROM restored WHERE account = ?1
+         UNION ALL SELECT 1 FROM sent INDEXED BY stamps WHERE account = ?1 AND reference NOTNULL",
+    )?;
+    select.exists([account])
+}
+
 /// A pending `transfer`, with the signature that is stored for it.
 pub fn signed(
     db: &Connection,

@@ -6,7 +6,7 @@ use crate::{
     former::{self, Chooser},
     wallet::bundle,
 };
-use futures_util::{StreamExt as _, stream};
+use futures_util::{FutureExt as _, StreamExt as _, stream};
 use lantern_protocol::{
     Address, MAX_BATCH, SecretKey, SignedTransfer, Slot, Transfer, Verify as _, api::Code,
 };
@@ -205,11 +205,15 @@ impl Payer<'_> {
         loop {
             has_surveyed |= self.keyring.shared.survey.is_done();
             let asked = self.asked.clone();
-            let books = store.run(move |db| outbox::books(db, account, ask(&asked)));
-            let books = Books {
-                looked_at: self.looked_at,
-                ..books.await?
-            };
+            let books = store.run(move |db| {
+                let books = outbox::books(db, account, ask(&asked))?;
+                Ok((books, outbox::has_copy(db, account)?))
+            });
+            let (mut books, has_copy) = books.await?;
+            books.looked_at = self.looked_at;
+            if has_copy {
+                self.client.note_copy(self.key.address());
+            }
             let own = (books.pending.iter()).find(|it| it.key == Some(self.id()));
             self.pending_at = own.map(|it| it.transfer.sequence).or(self.pending_at);
             let (turn, top) = match books.verdict(ask(&self.asked)) {
@@ -470,18 +474,23 @@ impl Payer<'_> {
     async fn send(&mut self, signed: SignedTransfer) -> Result<bool, Error> {
         let (account, shared) = (self.account, &self.keyring.shared);
         let late = |_| Error::Pending(Hint::own("no gateway has given its receipt in time"));
-        let streamed = timeout(
-            self.client.time_left(),
-            self.keyring.stream(account, signed),
-        );
-        if streamed.await.map_err(late)? {
-            return Ok(true);
-        }
+        let mut streamed = self.keyring.stream(account, signed);
+        let outcome = timeout(self.client.time_left(), streamed.changed()).await;
+        _ = outcome.map_err(late)?;
 
-        let alone = timeout(self.client.time_left(), shared.alone.acquire()).await;
-        let _alone = alone.map_err(late)?;
+        let alone = async {
+            let alone = timeout(self.client.time_left(), shared.alone.acquire()).await;
+            let _alone = alone.map_err(late)?;
+            self.client.pay(&signed).await
+        };
+        let paid = tokio::select! {
+            biased;
+            true = streamed.wait_for(|is_stored| *is_stored).map(|it| it.is_ok()) => return Ok(true),
+            paid = alone => paid,
+        };
+        drop(streamed);
         let sequence = signed.transfer.sequence;
-        let receipt = match self.client.pay(&signed).await {
+        let receipt = match paid {
             Ok(receipt) => receipt.into_inner(),
             Err(Error::Beaten(winner)) => *winner,
             Err(Error::ReceiptExpired) => return Ok(false),

@@ -418,9 +418,17 @@ impl Wallet {
     async fn next_to_send(&self, first: u64) -> Result<(Vec<SignedTransfer>, Option<Till>), Error> {
         let tills = self.transact(move |books| {
             let next = books.pending_tills()?.first().copied();
-            Ok((next, books.till(first)?, books.by_sequence(first)?))
+            Ok((
+                next,
+                books.till(first)?,
+                books.by_sequence(first)?,
+                books.has_copy()?,
+            ))
         });
-        let (next_till, till, row) = tills.await?;
+        let (next_till, till, row, has_copy) = tills.await?;
+        if has_copy {
+            self.client.note_copy(self.address());
+        }
         // Whatever may not be sent needs no check that sending it would be safe.
         let may_send = till.is_none_or(|till| self.sending(first, till) == Some(Sending::Send));
         if let Some(row) = row.filter(|_| !may_send) {

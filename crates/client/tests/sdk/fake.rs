@@ -81,6 +81,8 @@ pub enum Manner {
     Drips,
     /// Answers reads, and sits on a single transfer.
     Sits,
+    /// The same, and says this of every transfer on a stream.
+    RefusesAndSits(Code),
     /// Is honest, and its pulse says whether it has a backlog.
     Says {
         backlog: bool,
@@ -320,7 +322,7 @@ impl Fake {
         }
         ledger.allowance = ledger.allowance.map(|left| left - 1);
         match self.manner {
-            Manner::Refuses(code) => Err(code),
+            Manner::Refuses(code) | Manner::RefusesAndSits(code) => Err(code),
             Manner::Honest | Manner::Drips
                 if *ledger.settled.entry(transfer.slot()).or_insert(transfer) != transfer =>
             {
@@ -454,7 +456,7 @@ fn respond(outcome: Result<Bundle, Code>) -> Response {
 }
 
 async fn pay(State(fake): State<Fake>, Json(signed): Json<SignedTransfer>) -> Response {
-    if fake.manner == Manner::Sits {
+    if let Manner::Sits | Manner::RefusesAndSits(_) = fake.manner {
         fake.ledger().seen.push(signed.transfer);
         return std::future::pending().await;
     }

@@ -214,3 +214,19 @@ async fn every_gateway_is_asked_before_the_timeout_however_short_it_is() {
         assert_eq!(client.race(Duration::from_secs(5), attempt).await, Ok(()));
     }
 }
+
+/// Bug Z3307. Each client is near another gateway.
+#[tokio::test(start_paused = true)]
+async fn senders_that_know_of_a_copy_meet_at_one_gateway_from_any_region() {
+    for near in 0..4 {
+        let client = client();
+        for (index, gateway) in client.gateways.iter().enumerate() {
+            let took = Duration::from_millis(if index == near { 5 } else { 200 });
+            (gateway.record).with(|health, now| health.set_distance(now, took, None));
+        }
+        let first = || client.send_with_retries(alice(), || None, async |it: Gateway| Ok(it.url));
+        assert_eq!(first().await.unwrap(), client.gateways[near].url);
+        client.note_copy(alice());
+        assert_eq!(*first().await.unwrap(), *vector()[0].0);
+    }
+}
