@@ -11,4 +11,10 @@ impl Rules {
     pub fn may_hide(&self, row: &Row, amount: u64) -> bool {
         self.spare(row) >= amount.into()
     }
+
+    /// The next slot of the first of the `closed` rows that may.
+    pub fn hiding_place(&self, closed: &[Row], amount: u64) -> Option<u64> {
+        let row = closed.iter().find(|row| self.may_hide(row, amount))?;
+        Some(row.next)
+    }
 }

@@ -10,6 +10,7 @@
 
 mod call_off;
 mod closed;
+mod errand;
 mod gateways;
 mod health;
 mod ids;
@@ -23,6 +24,7 @@ mod turn;
 
 pub use call_off::{CALL_OFF, CallOff, Sending, Till, call_off_of, calls_off};
 pub use closed::{Closed, Hold, REFUND, Standing};
+pub use errand::{Books, Errand};
 pub use gateways::gateway_rank;
 pub use health::COPY_AFTER;
 pub use health::{Condition, DETOUR, Health, Outlook, PULSE_INTERVAL, until_next_pulse};
@@ -34,7 +36,7 @@ pub use paid::{
 pub use route::{Choices, Move, Route, Setback};
 pub use row::{Row, slots_used};
 pub use thaw::{Step, Wish};
-pub use turn::{Books, Turn};
+pub use turn::{Footing, Turn};
 
 use lantern_protocol::{Account, Address};
 use std::time::Duration;

@@ -295,6 +295,51 @@ fn likenesses() -> Vec<Value> {
     ]
 }
 
+/// Everything stands in the way at first. Each case clears one more thing.
+fn turns() -> Vec<Value> {
+    let mut footing = Footing {
+        is_made: true,
+        is_taken: true,
+        is_whole: false,
+        is_called_off: true,
+        is_doubted: true,
+        may_hide: true,
+        has_word: false,
+        needed: 10,
+        spare: 9,
+        is_undecided: true,
+        is_alone: false,
+        has_looked: false,
+        lacks_marker: true,
+    };
+    let mut case = |change: fn(&mut Footing), expected: Turn| {
+        change(&mut footing);
+        assert_eq!(Rules::turn(footing), expected, "{footing:?}");
+        json!({ "footing": footing, "turn": expected })
+    };
+    vec![
+        case(|_| {}, Turn::Made),
+        case(|it| it.is_made = false, Turn::Finish),
+        case(|it| it.is_taken = false, Turn::Recall),
+        case(|it| it.has_word = true, Turn::CalledOff),
+        case(|it| it.is_called_off = false, Turn::Unfunded),
+        case(|it| (it.has_word, it.is_whole) = (false, true), Turn::Doubt),
+        case(|it| it.is_doubted = false, Turn::MayBeHeld),
+        case(|it| it.may_hide = false, Turn::Unfunded),
+        case(|it| (it.spare, it.is_alone) = (10, true), Turn::Look),
+        case(
+            |it| (it.is_undecided, it.is_alone) = (false, false),
+            Turn::Look,
+        ),
+        case(|it| it.has_looked = true, Turn::Mark),
+        case(
+            |it| (it.has_looked, it.is_alone) = (false, true),
+            Turn::Mark,
+        ),
+        case(|it| it.lacks_marker = false, Turn::Sign),
+    ]
+}
+
 fn gateway_orders() -> Vec<Value> {
     let order = |sender, urls: &[&'static str]| {
         let mut urls = urls.to_vec();
@@ -329,6 +374,7 @@ fn the_rules_give_each_recorded_answer() {
         ("call_offs", call_offs(true)),
         ("unconsented_call_offs", call_offs(false)),
         ("likeness", likenesses()),
+        ("turns", turns()),
         ("gateway_orders", gateway_orders()),
     ];
     let section = |(name, cases): (&str, Vec<Value>)| {

@@ -2,7 +2,7 @@
 //! certifies any transfer that was ever signed and that its lane can pay, at any time.
 
 use lantern_protocol::{Address, Transfer};
-use lantern_wallet_rules::{Asked, Books, Earlier, Row, Rules, Turn, stamp};
+use lantern_wallet_rules::{Asked, Books, Earlier, Errand, Row, Rules, stamp};
 use std::collections::{BTreeMap, BTreeSet};
 
 const OWNER: Address = Address([1; 32]);
@@ -121,19 +121,19 @@ fn play(mut seed: u64, slip: Slip) -> Option<usize> {
                 {
                     continue;
                 }
-                match rules.turn(Some(asked(id)), &books, (top, closed), false) {
-                    Turn::Paid(it) => {
+                match rules.errand(Some(asked(id)), &books, (top, closed), false) {
+                    Errand::Paid(it) => {
                         assert_eq!((ledger[&it.sequence], it.reference), (it, stamp(OWNER, id)));
                     }
-                    Turn::Recall(slots) => {
+                    Errand::Recall(slots) => {
                         outbox.insert(slots.start, (ledger[&slots.start], None, true));
                     }
-                    Turn::Void(it) => _ = outbox.remove(&it.sequence),
-                    Turn::Sign(it) => {
+                    Errand::Void(it) => _ = outbox.remove(&it.sequence),
+                    Errand::Sign(it) => {
                         assert_eq!(outbox.insert(it.sequence, (it, Some(id), false)), None);
                         signed.push(it);
                     }
-                    Turn::Send(_) | Turn::Held(_) | Turn::MayBeHeld(_) => {}
+                    Errand::Send(_) | Errand::Held(_) | Errand::MayBeHeld(_) => {}
                     other => panic!("{other:?}"),
                 }
             }

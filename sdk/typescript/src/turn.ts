@@ -65,8 +65,8 @@ export function turn(asked: Asked, books: Books, hasWord = false): Turn {
   if (books.isTaken) return "finish";
   if (mustBeSure && !books.isWhole) return "recall";
   if (books.isCalledOff) return "called_off";
-  if (mustBeSure && books.mayHide) return "may_be_held";
   if (mustBeSure && books.mayPredate) return "may_predate";
+  if (mustBeSure && books.mayHide) return "may_be_held";
   if (BigInt(asked.amount) > books.spare) return "unfunded";
   // A third rival for a contested slot would be held with the other two.
   const mayHaveRival = books.isUndecided || !(books.isAlone || books.isRacing);

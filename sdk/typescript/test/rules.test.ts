@@ -7,6 +7,7 @@ import { likeness } from "../src/paid.ts";
 import { gatewayRank } from "../src/retry.ts";
 import { agreed, Known, Rules, sending } from "../src/rules.ts";
 import { NO_REFERENCE } from "../src/transfer.ts";
+import { turn } from "../src/turn.ts";
 
 const TOTALS = ["credited", "debited", "lacking"];
 const cases = JSON.parse(
@@ -79,6 +80,27 @@ test("the recorded likeness, of the payments that need no id", () => {
     const sent = { state, transfer: earlier.transfer, madeAt: earlier.is_own ? 1 : undefined } as const;
     assert.equal(likeness({ ...asked.transfer, again: asked.is_rest }, sent), expected, name);
   }
+});
+
+each("turns", ({ footing, turn: expected }) => {
+  // Here only an order must be sure, and only a repeat of one needs a marker.
+  const asked = { recipient: cases.owner, amount: footing.needed, reference: "ab".repeat(16) };
+  const books = {
+    next: 7,
+    spare: BigInt(footing.spare),
+    isMade: footing.is_made,
+    isTaken: footing.is_taken,
+    isWhole: footing.is_whole,
+    isCalledOff: footing.is_called_off,
+    mayPredate: footing.is_doubted,
+    mayHide: footing.may_hide,
+    isUndecided: footing.is_undecided,
+    isAlone: footing.is_alone,
+    lookedAt: footing.has_looked ? 7 : 6,
+    markedAt: footing.lacks_marker ? 5 : 6,
+  };
+  const again = ["mark", "sign"].includes(expected);
+  assert.equal(turn({ ...asked, again }, books, footing.has_word).replace("may_predate", "doubt"), expected);
 });
 
 each("gateway_orders", ({ sender, urls, order }) => {

@@ -199,6 +199,24 @@ impl Client {
         self.ask_any(|it| self.shown_at(it, account)).await.concat()
     }
 
+    /// What a signer must see to when the rules say to [look](lantern_wallet_rules::Turn::Look). Strangers can make a read
+    /// undecided, so this never fails for a signer that `is_alone`.
+    pub async fn look(
+        &self,
+        owner: Address,
+        top: &Row,
+        is_alone: bool,
+    ) -> Result<Vec<SignedTransfer>, Error> {
+        let mut shown = match top.undecided {
+            true => self.contest_of(owner, top).await,
+            false => Vec::new(),
+        };
+        if !is_alone {
+            shown.extend(self.shown(owner).await?);
+        }
+        Ok(shown)
+    }
+
     /// What shows whether it is a contest of `owner`'s own that makes its `top` row undecided.
     pub(crate) async fn contest_of(&self, owner: Address, top: &Row) -> Vec<SignedTransfer> {
         let next = owner.lane(0).slot(top.next);

@@ -4,13 +4,13 @@ use super::{Keyring, Screened, outbox};
 use crate::{
     Client, Error, Fate, Hint, Payment, Rows, Wallet, format_money,
     former::{self, Chooser},
-    wallet::bundle,
+    wallet::{bundle, unfunded},
 };
 use futures_util::{FutureExt as _, StreamExt as _, stream};
 use lantern_protocol::{
     Address, MAX_BATCH, SecretKey, SignedTransfer, Slot, Transfer, Verify as _, api::Code,
 };
-use lantern_wallet_rules::{Asked, Books, CALL_OFF, Row, Turn};
+use lantern_wallet_rules::{Asked, Books, CALL_OFF, Errand, Row};
 use std::collections::HashMap;
 use tokio::{
     sync::mpsc,
@@ -216,21 +216,29 @@ impl Payer<'_> {
             }
             let own = (books.pending.iter()).find(|it| it.key == Some(self.id()));
             self.pending_at = own.map(|it| it.transfer.sequence).or(self.pending_at);
+            let winner = match self.pending_at {
+                Some(slot) => self.keyring.own_receipt(account, slot..=slot).await?,
+                None => None,
+            };
+            books.is_called_off = (winner.iter()).any(|it| it.transfer().reference == CALL_OFF);
             let (turn, top) = match books.verdict(ask(&self.asked)) {
                 Some(turn) => (turn, Row::default()),
                 None => {
                     let Rows { top, closed } = self.rows(&books).await?;
                     let has_word = self.word_at == Some(top.next);
-                    let turn = rules.turn(ask(&self.asked), &books, (&top, &closed), has_word);
+                    let turn = rules.errand(ask(&self.asked), &books, (&top, &closed), has_word);
                     (turn, top)
                 }
             };
 
             match turn {
-                Turn::Idle => return Ok(None),
-                Turn::Paid(transfer) => return self.found(&books, transfer).await.map(Some),
-                Turn::Reused => return Err(Error::KeyReused(self.id())),
-                Turn::Recall(slots) => {
+                Errand::Idle => return Ok(None),
+                Errand::Paid(transfer) => return self.found(&books, transfer).await.map(Some),
+                Errand::CalledOff => {
+                    return Err(Error::Beaten(winner.expect("it is the call-off").into()));
+                }
+                Errand::Reused => return Err(Error::KeyReused(self.id())),
+                Errand::Recall(slots) => {
                     // After a crash only pending rows lack their receipts, and those are new.
                     if books.pending.is_empty() {
                         self.keyring.recall_all(&self.client).await?;
@@ -247,7 +255,7 @@ impl Payer<'_> {
                         self.doubt(&top, Error::UnknownTransfers(lacking.end - lacking.start))?;
                     }
                 }
-                Turn::Deliver(first) => {
+                Errand::Deliver(first) => {
                     let receipt = self
                         .keyring
                         .own_receipt(account, first..=Slot::MAX_SEQUENCE);
@@ -255,26 +263,26 @@ impl Payer<'_> {
                         self.client.deliver(&receipt).await?;
                     }
                 }
-                Turn::Void(transfer) => {
+                Errand::Void(transfer) => {
                     (store.run(move |db| outbox::forget(db, account, &transfer))).await?;
                 }
-                Turn::Held(transfer) => return Err(self.client.held_error(&transfer)),
-                Turn::Alike(first) => {
+                Errand::Held(transfer) => return Err(self.client.held_error(&transfer)),
+                Errand::Alike(first) => {
                     let (count, last) = (1, first);
                     self.doubt(&top, Error::LooksPaid { count, first, last })?;
                 }
-                Turn::MayBeHeld(sequence) => self.doubt(&top, Error::MayBeHeld(sequence))?,
-                Turn::Unfunded(spare) => return Err(self.unfunded(spare)),
-                Turn::Look | Turn::Mark(_) | Turn::Sign(_) if !has_surveyed => {
+                Errand::MayBeHeld(sequence) => self.doubt(&top, Error::MayBeHeld(sequence))?,
+                Errand::Unfunded(spare) => return Err(self.unfunded(spare)),
+                Errand::Look | Errand::Mark(_) | Errand::Sign(_) if !has_surveyed => {
                     let lacking = self.keyring.survey(&self.client).await?;
                     if lacking > 0 && !self.keyring.not_paid_before {
                         return Err(Error::UnknownTransfers(lacking));
                     }
                     (has_surveyed, self.client) = (true, self.client.since(Instant::now()));
                 }
-                Turn::Look => self.look(&books, &top).await?,
-                Turn::Send(transfer) => self.send_stored(transfer).await?,
-                Turn::Mark(marker) => {
+                Errand::Look => self.look(&books, &top).await?,
+                Errand::Send(transfer) => self.send_stored(transfer).await?,
+                Errand::Mark(marker) => {
                     self.check(&top).await?;
                     self.has_marked = true;
                     // The word covers what this call itself adds to the history.
@@ -282,7 +290,7 @@ impl Payer<'_> {
                         self.word_at = self.word_at.map(|at| at + u64::from(at == top.next));
                     }
                 }
-                Turn::Sign(transfer) => {
+                Errand::Sign(transfer) => {
                     self.check(&top).await?;
                     if (self.sign_and_send(transfer, Some(self.id()), &books, &top)).await? {
                         return Ok(Some(transfer));
@@ -318,8 +326,7 @@ impl Payer<'_> {
 
     fn unfunded(&self, spare: u128) -> Error {
         let needed = self.asked.as_ref().map_or(0, |it| it.1.amount.into());
-        let [needed, available] = [needed, spare].map(|it| format_money(it, self.client.network()));
-        Error::InsufficientFunds { needed, available }
+        unfunded(self.client.network(), needed, spare)
     }
 
     async fn read(&self, address: Address) -> Result<Row, Error> {
@@ -341,13 +348,7 @@ impl Payer<'_> {
         let late = |_| Error::Unanswered(Hint::own("too many accounts are looking for locks"));
         let alone = timeout(self.client.time_left(), self.keyring.shared.alone.acquire()).await;
         let (_alone, address) = (alone.map_err(late)?, self.key.address());
-        let mut shown = match top.undecided {
-            true => self.client.contest_of(address, top).await,
-            false => Vec::new(),
-        };
-        if !books.is_alone(top) {
-            shown.extend(self.client.shown(address).await?);
-        }
+        let mut shown = self.client.look(address, top, books.is_alone(top)).await?;
         shown.retain(|it| it.transfer.sequence >= top.next);
         self.refused = (!shown.is_empty()).then_some((u64::MAX, shown));
         self.looked_at = Some(top.next);
@@ -384,13 +385,6 @@ impl Payer<'_> {
 
     /// Makes the checks of the payment that the rules do not.
     async fn check(&self, top: &Row) -> Result<(), Error> {
-        // Its owner's last word was to cancel it, so only a new call may pay it.
-        if let Some(slot) = self.pending_at
-            && let Some(winner) = self.keyring.own_receipt(self.account, slot..=slot).await?
-            && winner.transfer().reference == CALL_OFF
-        {
-            return Err(Error::Beaten(winner.into()));
-        }
         let (id, asked) = self.asked.clone().expect("only a payment is checked");
         let transfer = Transfer {
             sequence: top.next,

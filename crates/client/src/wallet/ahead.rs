@@ -20,6 +20,7 @@
 
 use super::{
     Payment, SHORT, Wallet,
+    footing::Aim,
     outbox::Transaction,
     sign::available,
     sync::{Recent, Synced},
@@ -46,7 +47,7 @@ impl Wallet {
         Ok(())
     }
 
-    /// As [`Self::mark_and_sign`], for one payment, on whatever can stand for a read.
+    /// As [`Self::vet_and_sign`], for one payment, on whatever can stand for a read.
     pub(super) async fn sign_sparing_the_read(
         &self,
         payment: &Payment,
@@ -55,7 +56,7 @@ impl Wallet {
         let mut wallet = self.sparing_the_read(payment).await?;
         loop {
             let vet = || wallet.vet(payments, self.opened_at);
-            match wallet.mark_and_sign(payments, vet).await {
+            match wallet.vet_and_sign(Aim::Pay, payments, vet).await {
                 // Another task has spent what the earlier read showed, and more may have come since.
                 Err(Error::InsufficientFunds { .. }) if wallet.funded.is_some() => {
                     wallet = self.clone()
@@ -164,6 +165,5 @@ fn kept(
         tally,
         settled: tally.next,
         adopted: 0,
-        only_slot: None,
     }))
 }

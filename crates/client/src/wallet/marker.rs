@@ -3,125 +3,66 @@
 
 use super::{
     Fate, Payment, Sent, Wallet,
-    marking_turn::keep,
     outbox::Transaction,
     paid::{lookup, unsigned},
-    sign::is_next_slot_taken,
-    sync::Synced,
+    till::LOOK_AGAIN,
 };
 use crate::Error;
-use lantern_protocol::{MAX_RUN, SignedTransfer, Transfer, entropy};
+use lantern_protocol::{MAX_RUN, Transfer};
 use lantern_wallet_rules::{Asked, has_nonce, is_marker, marker, marker_of_run, order_of, reach};
-use std::{collections::BTreeSet, slice};
+use std::collections::BTreeSet;
+use tokio::time::sleep;
 
 impl Wallet {
-    /// As [`Self::vet_and_sign`], and first pays a marker if `payments` need one.
-    pub(super) async fn mark_and_sign<F: Future<Output = Result<Option<Synced>, Error>>>(
-        &self,
-        payments: &[Payment],
-        vet: impl Fn() -> F,
-    ) -> Result<(Vec<SignedTransfer>, usize), Error> {
-        if self.marker_of(payments).is_none() {
-            return self.vet_and_sign(payments, vet).await;
-        }
-        // No other task may take the slot after the marker. If another process does, this pays a new one.
-        let _alone = self.signing.write().await;
-        let turn = self.turn_to_mark(payments).await?;
-        let mark = || Box::pin(self.mark(payments, &vet));
-        tokio::select! {
-            biased;
-            signed = self.vet_and_sign_now(payments, mark) => signed,
-            never = keep(turn) => match never {},
-        }
-    }
-
-    /// The marker of the first of `payments` that needs one.
-    fn marker_of(&self, payments: &[Payment]) -> Option<Transfer> {
-        let random = || (self.is_deposit).then(|| marker(self.address(), entropy::fresh()));
-        let mut fixed = (payments.iter()).filter(|it| !it.gets_nonce(self.is_in_order));
-        fixed.find_map(|it| match it.key {
+    /// The marker for a run of `new` payments, if one of them needs it. That of a deposit has these `random` bytes.
+    pub(super) fn marker_of(&self, new: &[Payment], random: [u8; 8]) -> Option<Transfer> {
+        let mut fixed = (new.iter()).filter(|it| !it.gets_nonce(self.is_in_order));
+        let first = fixed.find_map(|it| match it.key {
             Some(_) => self.asker().about(it).marker(),
-            None => random(),
-        })
+            None => (self.is_deposit).then(|| marker(self.address(), random)),
+        });
+        Some(marker_of_run(first?, new.len()))
     }
 
-    /// Vets `payments`, and sees that the account's last slot is one that only they can follow.
-    async fn mark<F: Future<Output = Result<Option<Synced>, Error>>>(
-        &self,
-        payments: &[Payment],
-        vet: impl Fn() -> F,
-    ) -> Result<Option<Synced>, Error> {
-        loop {
-            let (vetted, asked) = (vet().await?, payments.to_vec());
-            let new = self.transact(move |books| unsigned(&books, &asked));
-            let new = new.await?;
-            let Some(marker) = self.marker_of(&new) else {
-                return Ok(vetted);
-            };
-            let marker = marker_of_run(marker, new.len());
-            let synced = match vetted.or(self.recent().await?) {
-                Some(synced) => synced,
-                None => self.sync_before_signing().await?,
-            };
-            let (next, asked) = (synced.tally.next, payments.to_vec());
-            match (self.transact(move |books| last_slot(&books, next, marker, &asked))).await? {
-                Last::Theirs => {
-                    let only_slot = Some(next);
-                    return Ok(Some(Synced {
-                        only_slot,
-                        ..synced
-                    }));
-                }
-                // It may be another process's, which then has the time of a read to take the next slot.
-                Last::PendingMarker(pending) => {
-                    self.confirm_marker(pending).await?;
-                    self.set_recent(None);
-                }
-                Last::Other => match self.pay_marker(marker, payments, synced).await? {
-                    None => self.set_recent(None),
-                    paid => return Ok(paid),
-                },
-            }
+    /// Sends the marker that another call has left pending in the last slot, if one has.
+    pub(super) async fn help_marker(&self) -> Result<(), Error> {
+        let last = self.transact(|books| Ok(books.sent(1)?.pop())).await?;
+        let Some(marker) = last.and_then(if_pending_marker) else {
+            return Ok(());
+        };
+        match self.confirm_marker(marker).await {
+            Err(Error::Overtaken) => Ok(()),
+            confirmed => confirmed,
         }
-    }
-
-    /// Gives none if the outbox has learnt of a transfer that `synced` did not count.
-    async fn pay_marker(
-        &self,
-        marker: Transfer,
-        payments: &[Payment],
-        synced: Synced,
-    ) -> Result<Option<Synced>, Error> {
-        self.check_signable(payments, Some(synced)).await?;
-        let payment = Payment {
-            reference: marker.reference,
-            ..Payment::of(&marker, None)
-        };
-        let wallet = Self {
-            till: None,
-            is_in_order: false,
-            ..self.clone()
-        };
-        let signing = wallet.sign_unless(
-            1,
-            slice::from_ref(&payment),
-            Some(synced),
-            is_next_slot_taken,
-        );
-        let Some(marker) = signing.await?.0.pop().map(|it| it.transfer) else {
-            return Ok(None);
-        };
-        wallet.confirm_marker(marker).await?;
-        Ok(Some(Synced {
-            credited: synced.credited + u128::from(marker.amount),
-            only_slot: Some(marker.sequence + 1),
-            ..synced
-        }))
     }
 
     /// However a marker ends, its payment is not signed, and another copy may be about to make it.
-    async fn confirm_marker(&self, marker: Transfer) -> Result<(), Error> {
-        match self.confirm(marker).await {
+    pub(super) async fn confirm_marker(&self, marker: Transfer) -> Result<(), Error> {
+        let wallet = Self {
+            till: None,
+            ..self.clone()
+        };
+        // A process that waits for its turn may have a better link.
+        let is_decided = async {
+            sleep(4 * LOOK_AGAIN).await;
+            while !matches!(
+                self.fate(marker.sequence).await?,
+                Some(Fate::Confirmed | Fate::Beaten)
+            ) {
+                sleep(4 * LOOK_AGAIN).await;
+            }
+            Ok::<_, Error>(())
+        };
+        let confirmed = tokio::select! {
+            biased;
+            confirmed = wallet.confirm(marker) => Some(confirmed),
+            decided = is_decided => decided.map(|()| None)?,
+        };
+        let confirmed = match confirmed {
+            Some(confirmed) => confirmed,
+            None => wallet.confirm(marker).await,
+        };
+        match confirmed {
             Ok(_) => Ok(()),
             Err(Error::Pending(hint)) => Err(Error::Unanswered(hint)),
             Err(Error::Beaten(_) | Error::Void(_) | Error::ReceiptExpired) => Err(Error::Overtaken),
@@ -130,15 +71,19 @@ impl Wallet {
     }
 }
 
+fn if_pending_marker(sent: Sent) -> Option<Transfer> {
+    Some(sent.signed.transfer).filter(|it| sent.fate == Fate::Pending && is_marker(it))
+}
+
 /// What the account's last slot holds.
-enum Last {
+pub(super) enum Last {
     /// The marker of the payments. Or one of them that is no order, after a marker that reaches the rest.
     Theirs,
     PendingMarker(Transfer),
     Other,
 }
 
-fn last_slot(
+pub(super) fn last_slot(
     books: &Transaction<'_>,
     next: u64,
     marker: Transfer,
@@ -148,8 +93,7 @@ fn last_slot(
         return Ok(Last::Other);
     };
     let Some(certified) = books.receipt(sequence)?.map(|it| *it.transfer()) else {
-        let pending = (books.by_sequence(sequence)?).filter(|it| it.fate == Fate::Pending);
-        let pending = pending.map(|it| it.signed.transfer).filter(is_marker);
+        let pending = books.by_sequence(sequence)?.and_then(if_pending_marker);
         return Ok(pending.map_or(Last::Other, Last::PendingMarker));
     };
     if certified == (Transfer { sequence, ..marker }) {

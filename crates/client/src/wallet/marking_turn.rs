@@ -1,76 +1,96 @@
-//! Processes that share a folder leave the slot after [a marker](super::marker) to its payment.
+//! Tasks and processes that share a folder leave the slot after [a marker](super::marker) to its payment.
 //!
-//! Whoever marks holds a lock, and keeps changing its file's length. Nothing but speed rests on that, so the others pass one that
-//! has stopped. They never pass one that runs, however long it takes.
+//! Whoever signs holds a lock, and keeps changing its file's length. Nothing but speed rests on that, so the others pass one that
+//! has stopped. They never pass one that runs. But it has made its read before, and so waits only for its marker, which they can send.
 
 use super::{
-    Payment, Wallet,
+    Wallet,
     outbox::lock::{Lock, PAUSE},
     outbox_path,
-    paid::unsigned,
 };
 use crate::{Error, Hint};
 use std::{convert::Infallible, path::PathBuf, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::MutexGuard,
+    time::{sleep, timeout},
+};
 
 /// How often the holder shows that it runs.
 const BEAT: Duration = Duration::from_millis(20);
 
-/// It has stopped once it has not for so long, or for an eighth of the waiter's time.
+/// It has stopped once it has not for so long, or for an eighth of the waiter's timeout. It is stuck once it has signed nothing.
 const STOPPED: Duration = Duration::from_secs(2);
 
-/// Holds `turn`, if there is one, until this is dropped.
-pub(super) async fn keep(turn: Option<Lock>) -> Infallible {
+/// The length that the holder last showed, and for how long.
+#[derive(Default)]
+pub(super) struct Watch(Option<u64>, Duration);
+
+/// It has no lock if the holder of that has stopped.
+pub(super) struct SigningTurn<'a> {
+    lock: Option<Lock>,
+    _watch: MutexGuard<'a, Watch>,
+}
+
+/// Holds `turn` until this is dropped.
+pub(super) async fn keep(turn: SigningTurn<'_>) -> Infallible {
     let mut beats = 0_u8;
     loop {
         sleep(BEAT).await;
         beats = beats.wrapping_add(1);
-        turn.iter().for_each(|it| it.show(beats));
+        turn.lock.iter().for_each(|it| it.show(beats));
     }
 }
 
 impl Wallet {
-    /// Lets another process's marker get its payment signed. Most folders have never paid one.
-    pub(super) async fn give_way_to_markers(&self, payments: &[Payment]) -> Result<(), Error> {
-        if self.marking_path().exists() {
-            self.turn_to_mark(payments).await?;
-        }
-        Ok(())
+    /// Whether this folder has ever paid a marker. Most have not, and take no turns.
+    pub(super) fn has_marked(&self) -> bool {
+        self.marking_path().exists()
     }
 
-    /// Gives none if its holder has stopped, or if all of `payments` are signed already.
-    pub(super) async fn turn_to_mark(&self, payments: &[Payment]) -> Result<Option<Lock>, Error> {
-        let (path, left) = (self.marking_path(), self.client.time_left());
-        let until = Instant::now() + left * 3 / 4;
-        // This counts its own pauses, since a stall of the whole machine says nothing of the holder.
-        let (mut shown, mut still) = (None, Duration::ZERO);
-        let mut asked = Some(payments);
-        loop {
-            if let Some(turn) = Lock::try_take(&path)? {
-                return Ok(Some(turn));
+    /// Gives none if the holder is stuck. While it is not, the folder's own receipts show as much as a new read would.
+    pub(super) async fn turn_to_sign(&self) -> Result<Option<SigningTurn<'_>>, Error> {
+        let (path, patience) = (self.marking_path(), STOPPED.min(self.read_lasts()));
+        let taking = async {
+            let mut watch = self.signing.lock().await;
+            loop {
+                let (lock, length) = (
+                    Lock::try_take(&path)?,
+                    path.metadata().ok().map(|it| it.len()),
+                );
+                if lock.is_some() || watch.0 != length {
+                    *watch = Watch(length, Duration::ZERO);
+                }
+                if lock.is_some() || watch.1 >= patience {
+                    return Ok(Some(SigningTurn {
+                        lock,
+                        _watch: watch,
+                    }));
+                }
+                // This counts its own pauses, since a stall of the whole machine says nothing of the holder.
+                sleep(PAUSE).await;
+                watch.1 += PAUSE;
             }
-            let is_late = Instant::now() >= until;
-            if let Some(asked) = asked.take().or(is_late.then_some(payments)) {
-                let asked = asked.to_vec();
-                let new = self.transact(move |books| unsigned(&books, &asked));
-                if new.await?.is_empty() {
+        };
+        let stuck = async {
+            let mut last = None;
+            loop {
+                let tally = self.transact(|books| Ok(books.tally()?)).await?;
+                if last.replace(tally) == Some(tally) {
                     return Ok(None);
                 }
+                sleep(patience).await;
             }
-            let length = path.metadata().ok().map(|it| it.len());
-            if std::mem::replace(&mut shown, length) != length {
-                still = Duration::ZERO;
+        };
+        let waiting = async {
+            tokio::select! {
+                biased;
+                turn = taking => turn,
+                stuck = stuck => stuck,
             }
-            if still >= STOPPED.min(left / 8) {
-                return Ok(None);
-            }
-            if is_late {
-                let why = "another process is still paying a marker from this folder";
-                return Err(Error::Unanswered(Hint::own(why)));
-            }
-            sleep(PAUSE).await;
-            still += PAUSE;
-        }
+        };
+        let why = "another process is still paying a marker from this folder";
+        let turn = timeout(self.client.time_left() * 7 / 8, waiting).await;
+        turn.map_err(|_| Error::Unanswered(Hint::own(why)))?
     }
 
     fn marking_path(&self) -> PathBuf {

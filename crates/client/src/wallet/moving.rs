@@ -7,7 +7,7 @@
 //! is left, and that the next slot is due. So the next few tries are signed on that alone. Behind a thief who pays in runs,
 //! only a read catches up.
 
-use super::{Payment, SHORT, Wallet, outbox::Tally, sign::available, sync::Synced};
+use super::{Payment, SHORT, Wallet, footing::Aim, outbox::Tally, sign::available, sync::Synced};
 use crate::Error;
 use lantern_protocol::{Address, Receipt, Transfer, Verified};
 use lantern_wallet_rules::{Hold, PATIENCE};
@@ -126,12 +126,9 @@ impl Wallet {
             let is_taken = books.by_sequence(synced.tally.next)?.is_some();
             Ok(is_taken || books.tally()? != Some(synced.tally))
         };
-        let (signed, _) = {
-            let _shared = self.signing.read().await;
-            (self.sign_unless(1, slice::from_ref(payment), Some(synced), is_stale)).await?
-        };
-        match signed.first() {
-            Some(signed) => self.confirm(signed.transfer).await,
+        let signing = self.sign_unless(Aim::Race, slice::from_ref(payment), Some(synced), is_stale);
+        match signing.await? {
+            Some((signed, _)) => self.confirm(signed[0].transfer).await,
             None => Err(Error::UnknownTransfers(1)),
         }
     }

@@ -3,6 +3,7 @@
 
 use super::{
     Fate, Payment, SHORT, Sent, Wallet,
+    footing::Aim,
     marker::doubt_the_shared,
     outbox::bundle,
     pending::{held, unfinished},
@@ -226,7 +227,7 @@ impl Wallet {
                 }
                 Ok(synced)
             };
-            let (signed, count) = self.mark_and_sign(run, vet).await?;
+            let (signed, count) = self.vet_and_sign(Aim::Pay, run, vet).await?;
             *new += count;
             let sequences = signed.iter().map(|signed| signed.transfer.sequence);
             let asking = self.asking_for(sequences.clone().collect()).await?;

@@ -8,6 +8,7 @@ use super::{
     key::Key,
     outbox::{Transaction, bundle},
     pending::unfinished,
+    sign::unfunded,
 };
 use crate::{Client, Error, Hint, Rows, client::OnContest, format_money};
 use lantern_protocol::{Equivocation, Network, SignedTransfer, Transfer, api::Code};
@@ -350,9 +351,7 @@ impl Client {
 
 /// Why an account with `spare` cannot open a lane.
 pub(super) fn lane_unfunded(network: &Network, spare: u128, lacking: u128) -> Error {
-    let [needed, available] =
-        [spare.saturating_add(lacking), spare].map(|it| format_money(it, network));
-    Error::InsufficientFunds { needed, available }
+    unfunded(network, spare.saturating_add(lacking), spare)
 }
 
 /// Two known rivals for the first slot of `top`, or a later one, that has them.

@@ -2,7 +2,11 @@
 
 use crate::{
     copies::{times_paid, with_indexer},
-    fake::Manner::{Honest, Silent},
+    fake::{
+        FUNDS,
+        Manner::{Honest, Silent, Sits},
+        RESERVE,
+    },
     keyrings::{end_outage, interrupt},
     once::bill,
     wallet::{Scene, payment},
@@ -223,34 +227,94 @@ async fn a_plain_payment_leaves_the_slot_after_a_marker() {
     paying.await.unwrap();
 }
 
-/// Bug Z7447. The process that marks gets no answer, and so keeps the turn.
+/// Bugs Z7447 and Z7510. The process that marks has a gateway that never answers, or that sits on its marker.
 #[tokio::test]
-async fn no_payment_passes_a_process_that_is_still_marking() {
+async fn a_process_that_is_stuck_marking_holds_up_no_other_and_is_passed_by_none() {
+    use std::time::Duration;
+    for manner in [Silent, Sits] {
+        let scene = Scene::new();
+        let open = async |manner| {
+            let client = scene.fake.client(&[manner]).await;
+            let client = client.with_timeout(Duration::from_secs(3_600));
+            Wallet::open(scene.folder.path(), client).unwrap()
+        };
+        let (stuck, other) = (open(manner).await, open(Honest).await);
+        let others = async {
+            match manner {
+                Sits => scene.fake.after_a_transfer().await,
+                _ => scene.fake.after_requests(1).await,
+            }
+            let paying = other.pay(payment(30, "plain"));
+            let paid = tokio::time::timeout(Duration::from_secs(120), paying).await;
+            paid.expect("it is held up").unwrap();
+        };
+        tokio::select! {
+            biased;
+            () = others => {}
+            ended = stuck.pay(billed(100, "rent")) => panic!("{ended:?}"),
+        }
+        let amounts = Vec::from_iter(scene.fake.ledger().settled.values().map(|it| it.amount));
+        assert_eq!(
+            amounts,
+            if manner == Sits {
+                &[1, 100, 30][..]
+            } else {
+                &[30]
+            }
+        );
+    }
+}
+
+/// Bug Z7517. The test holds the turn, and shows that it runs. No process may need the turn to read.
+#[tokio::test]
+async fn those_that_wait_to_mark_read_meanwhile_and_a_repeat_does_not_wait() {
     use std::time::Duration;
     let scene = Scene::new();
-    let open = async |manner, seconds| {
-        let client = scene.fake.client(&[manner]).await;
-        let client = client.with_timeout(Duration::from_secs(seconds));
-        Wallet::open(scene.folder.path(), client).unwrap()
-    };
-    let first = open(Honest, 3_600).await;
-    let earlier = first.sign(&[payment(20, "earlier")]).await.unwrap();
-    let (patient, hasty) = (open(Silent, 3_600).await, open(Honest, 2).await);
+    let wallet = scene.open(&[Honest]).await;
+    let earlier = wallet.sign(&[payment(20, "earlier")]).await.unwrap();
     let name = format!("outbox-{}.marking", scene.fake.network.id());
-    let marking = scene.folder.path().join(name);
+    let marking = std::fs::File::create(scene.folder.path().join(name)).unwrap();
+    marking.lock().unwrap();
+    assert_eq!(
+        wallet.sign(&[payment(20, "earlier")]).await.unwrap(),
+        earlier
+    );
 
-    let others = async {
-        while !marking.exists() {
+    let reads = || scene.fake.ledger().queries.len();
+    let before = reads();
+    let holding = async {
+        for beat in (0..2).cycle().take_while(|_| reads() == before) {
+            marking.set_len(beat).unwrap();
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
-        let refusal = hasty.sign(&[payment(30, "plain")]).await.unwrap_err();
-        assert_eq!(refusal.code(), "unanswered");
-        assert!(refusal.to_string().contains("marker"), "{refusal}");
-        let repeated = hasty.sign(&[payment(20, "earlier")]).await;
-        assert_eq!(repeated.unwrap(), earlier);
+        marking.unlock().unwrap();
     };
-    tokio::select! {
-        ended = patient.pay(billed(100, "rent")) => panic!("{ended:?}"),
-        () = others => {}
+    let paying = async { wallet.pay(billed(100, "rent")).await.unwrap() };
+    assert_eq!(tokio::join!(holding, paying).1.transfer().sequence, 2);
+}
+
+/// Markers that were paid while it waited have given their units back.
+#[tokio::test]
+async fn marked_payments_at_once_can_spend_all_that_there_is() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let third = (FUNDS - RESERVE) / 3;
+    let paying = ["a", "b", "c"].map(|id| wallet.pay(billed(third, id)));
+    for paid in futures_util::future::join_all(paying).await {
+        paid.unwrap();
     }
+}
+
+/// Bug Z7681. An earlier process caught up with the other copy, and paid nothing.
+#[tokio::test]
+async fn a_wallet_whose_last_slot_was_another_copys_looks_before_it_signs() {
+    let scene = Scene::new();
+    let paid = scene.elsewhere(0, 5).transfer;
+    scene.fake.ledger().settled.insert(paid.slot(), paid);
+    scene.open(&[Honest]).await.finish().await.unwrap();
+    scene.fake.ledger().locks.push(scene.elsewhere(1, 6));
+    let wallet = scene.open(&[Honest]).await.not_paid_before();
+    let receipt = wallet.pay(payment(100, "a")).await.unwrap();
+    assert_eq!(receipt.transfer().sequence, 2);
+    scene.assert_never_signed_twice();
 }

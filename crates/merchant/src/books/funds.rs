@@ -27,18 +27,14 @@ impl Funds {
         }
     }
 
-    /// Takes out the amount of `payout`, if it can have that. Says whether it did.
-    pub fn take(&mut self, payout: &Payout) -> bool {
+    /// Takes out the amount of `payout`, which must be [open to it](Self::open_to).
+    pub fn take(&mut self, payout: &Payout) {
         let amount = u128::from(payout.amount);
-        if self.open_to(payout) < amount {
-            return false;
-        }
         self.all -= amount;
         self.free = match self.may_take_withheld(payout) {
             true => self.free.min(self.all),
             false => self.free - amount,
         };
-        true
     }
 
     fn may_take_withheld(&self, payout: &Payout) -> bool {

@@ -74,8 +74,10 @@ impl Books {
             return Ok(());
         };
         let held = sql::select(&mut write.inner.db, &held, &[]).await?;
-        for payout in write.sort_out(held, &hideouts).await?.0 {
-            write.save(Some(&payout), payout.moved_to(PayoutStatus::Unsigned));
+        for (payout, may_hide) in write.sort_out(held, &hideouts).await? {
+            if !may_hide {
+                write.save(Some(&payout), payout.moved_to(PayoutStatus::Unsigned));
+            }
         }
         write.commit().await
     }
@@ -186,15 +188,10 @@ impl PayoutWrite<'_> {
         Ok(Some(hideouts))
     }
 
-    /// Those of `due` that may be signed. The others wait, with a problem that says why.
-    pub(super) async fn hold_hidden(
-        &mut self,
-        due: Vec<Payout>,
-        hideouts: &[Hideout],
-    ) -> Result<Vec<Payout>, Error> {
-        let (free, held) = self.sort_out(due, hideouts).await?;
+    /// Has these wait, with a problem that says why.
+    pub(super) async fn hold_hidden(&mut self, held: Vec<Payout>) -> Result<(), Error> {
         if held.is_empty() {
-            return Ok(free);
+            return Ok(());
         }
         let mut problem = format!("{HIDDEN}, and a second key must resolve it");
         let first = lane_start(self.treasury.next_sequence);
@@ -209,20 +206,20 @@ impl PayoutWrite<'_> {
                 payout.held_in(PayoutStatus::Unsigned, &problem),
             );
         }
-        Ok(free)
+        Ok(())
     }
 
-    /// Parts `payouts` into those that are free, and those that must wait. A call-off is judged by its payout, and is dropped
+    /// Says of each of `payouts` whether something hidden may pay it. A call-off is judged by its payout, and is dropped
     /// if that has been paid.
-    async fn sort_out(
+    pub(super) async fn sort_out(
         &mut self,
         payouts: Vec<Payout>,
         hideouts: &[Hideout],
-    ) -> Result<(Vec<Payout>, Vec<Payout>), Error> {
+    ) -> Result<Vec<(Payout, bool)>, Error> {
         let units = payouts.iter().filter(|it| it.is_own_unit());
         let ids = Vec::from_iter(units.map(|it| Payout::counterpart(it.id)));
         if ids.is_empty() && hideouts.is_empty() {
-            return Ok((payouts, Vec::new()));
+            return Ok(payouts.into_iter().map(|it| (it, false)).collect());
         }
         let cancelling = self.by_id(&ids).await?;
         let like = Vec::from_iter(cancelling.values().cloned());
@@ -230,20 +227,19 @@ impl PayoutWrite<'_> {
         let ids = ids.into_iter().chain(payouts.iter().map(|it| it.id));
         let words = self.inner.marks(ids.map(word_on).collect()).await?;
 
-        let (mut free, mut held) = (Vec::new(), Vec::new());
+        let mut sorted = Vec::new();
         for payout in payouts {
             let called_off = cancelling.get(&Payout::counterpart(payout.id));
             if called_off.is_some_and(|it| it.status == PayoutStatus::Confirmed) {
                 self.save(Some(&payout), payout.moved_to(PayoutStatus::Cancelled));
-            } else if called_off.is_some_and(|it| twins.iter().any(|twin| may_have_paid(twin, it)))
-                || self.may_be_hidden(called_off.unwrap_or(&payout), hideouts, &words)
-            {
-                held.push(payout);
-            } else {
-                free.push(payout);
+                continue;
             }
+            let may_hide = called_off
+                .is_some_and(|it| twins.iter().any(|twin| may_have_paid(twin, it)))
+                || self.may_be_hidden(called_off.unwrap_or(&payout), hideouts, &words);
+            sorted.push((payout, may_hide));
         }
-        Ok((free, held))
+        Ok(sorted)
     }
 
     fn may_be_hidden(

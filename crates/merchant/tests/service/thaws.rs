@@ -243,3 +243,30 @@ async fn a_service_finds_a_forgotten_lock_in_a_later_lane() {
         "{refusal}"
     );
 }
+
+/// Bug Z7680. The treasury has proved its slot, and other copies of the key then split the votes on the next.
+#[tokio::test]
+async fn no_payout_is_signed_for_a_slot_that_a_read_shows_contested() {
+    use lantern_protocol::{Equivocation, Undecided};
+    let shop = Shop::funded(10_000).await;
+    let sequence = shop.paid("first", 100).await["sequence"].as_u64().unwrap() + 1;
+    let wallet = lantern_client::Wallet::open(&shop.wallet, shop.client.clone()).unwrap();
+    let rival = |amount| Transfer {
+        sender: shop.config.account,
+        sequence,
+        recipient: key(6).address(),
+        amount,
+        reference: Default::default(),
+    };
+    let [first, second] = [20, 30].map(|it| wallet.sign_unrecorded(rival(it)).unwrap());
+    let undecided = Undecided {
+        transfer: first,
+        proof: Equivocation { first, second },
+    };
+    shop.committee.undecided.send_replace(vec![undecided]);
+
+    shop.withdraw("large", 9_000).await;
+    let seen = || shop.committee.seen.borrow().clone();
+    let sent = eventually(async || seen().into_iter().find(|it| it.sequence == sequence)).await;
+    assert_ne!(sent.amount, 9_000, "it is a third rival");
+}
