@@ -2,11 +2,12 @@
 //!
 //! Each payment runs by itself (`pay.rs`), and does what [`Rules::turn`](lantern_wallet_rules::Rules::turn) says. Those that
 //! run at once share their reads and streams (`batches.rs`), and their writes to disk (`store.rs`). An account that meets a
-//! rival is lent to a [`Wallet`](crate::Wallet), which thaws it. Deposits have a file of their own (`inbox.rs`), so that
+//! rival is lent to a [`Wallet`], which thaws it. Deposits have a file of their own (`inbox.rs`), so that
 //! a flood of them holds up no payment.
 
 mod accounts;
 mod batches;
+mod cancel;
 mod carried;
 mod deposits;
 mod follow;
@@ -23,7 +24,7 @@ mod turns;
 pub use deposits::{Deposit, Deposited, Deposits};
 
 use crate::{
-    Client, Error, KeyFile, ScreenError, Sent,
+    Client, Error, KeyFile, ScreenError, Sent, Wallet,
     wallet::{Branch, has_pending},
 };
 use accounts::Accounts;
@@ -188,6 +189,14 @@ impl Keyring {
             }
             (receipt, _) => Ok(receipt),
         }
+    }
+
+    /// The wallet to which `account` is lent.
+    async fn lend(&self, account: u32, client: &Client) -> Result<Wallet, Error> {
+        let folder = self.shared.lent.join(account.to_string());
+        let (client, key) = (client.clone(), self.shared.branch.key(account));
+        let opening = tokio::task::spawn_blocking(move || Wallet::lent(&folder, client, key));
+        opening.await.expect("opening does not panic")
     }
 
     /// Lets go of the folder, as dropping every clone does. Later calls fail, and what is pending stays so.

@@ -2,8 +2,8 @@
 
 use crate::{
     client::Client,
-    errors::{failed, failed_after, invalid, parse},
-    values::{Balance, Deposit, Deposited, Receipt, Screened, Sent, Transfer},
+    errors::{failed, failed_after, invalid, parse, raise},
+    values::{Balance, Cancellation, Deposit, Deposited, Receipt, Screened, Sent, Transfer},
     waiting::{duration, show, wait, wait_showing},
     wallet::Asked,
 };
@@ -143,6 +143,12 @@ impl Keyring {
 
     fn finish(&self, py: Python<'_>) -> PyResult<usize> {
         wait(py, self.inner.finish())?.map_err(|it| failed_after(it, true))
+    }
+
+    fn cancel(&self, py: Python<'_>, id: &str) -> PyResult<Cancellation> {
+        let outcome = wait(py, self.inner.cancel(id))?.map_err(|it| failed_after(it, true))?;
+        let why = format!("this keyring holds no payment `{id}` that is pending or paid");
+        (outcome.map(Cancellation::from)).ok_or_else(|| raise("not_found", why, false))
     }
 
     fn receipt(&self, py: Python<'_>, transfer: &Transfer) -> PyResult<Option<Receipt>> {

@@ -2,7 +2,7 @@
 
 use super::{Keyring, Screened, outbox};
 use crate::{
-    Client, Error, Fate, Hint, Payment, Rows, Wallet, format_money,
+    Client, Error, Fate, Hint, Payment, Rows, format_money,
     former::{self, Chooser},
     wallet::{bundle, unfunded},
 };
@@ -11,10 +11,10 @@ use lantern_protocol::{
     Address, MAX_BATCH, SecretKey, SignedTransfer, Slot, Transfer, Verify as _, api::Code,
 };
 use lantern_wallet_rules::{Asked, Books, CALL_OFF, Errand, Row};
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Range};
 use tokio::{
     sync::mpsc,
-    task::{JoinSet, spawn_blocking},
+    task::JoinSet,
     time::{Instant, timeout},
 };
 
@@ -39,6 +39,8 @@ struct Payer<'a> {
     looked_at: Option<u64>,
     /// The slot in which the payment was last pending, during this call.
     pending_at: Option<u64>,
+    /// Whether the call is to [cancel](super::cancel) the payment, and so ends where it would sign.
+    cancels: bool,
 }
 
 impl Keyring {
@@ -55,7 +57,7 @@ impl Keyring {
             return Err(Error::BadKey(start, "goes on for over 1,024 bytes"));
         }
         self.check_opened(account)?;
-        let error = match self.take_turn(account, Some(payment)).await {
+        let error = match self.take_turn(account, Some(payment), false).await {
             Ok(paid) => return Ok(paid.expect("it was asked for a payment")),
             Err(error) => error,
         };
@@ -148,7 +150,7 @@ impl Keyring {
     pub async fn finish(&self) -> Result<usize, Error> {
         let accounts = self.shared.outbox.run(outbox::pending_accounts).await?;
         let count = accounts.len();
-        let finishing = stream::iter(accounts).map(|account| self.take_turn(account, None));
+        let finishing = stream::iter(accounts).map(|account| self.take_turn(account, None, false));
         let results: Vec<_> = finishing.buffer_unordered(MAX_BATCH).collect().await;
         match results.into_iter().find_map(Result::err) {
             Some(Error::Unanswered(hint)) => Err(Error::Pending(hint)),
@@ -157,10 +159,12 @@ impl Keyring {
         }
     }
 
-    async fn take_turn(
+    /// Gives the transfer that has paid `payment`. There is none if this `cancels` it in time.
+    pub(super) async fn take_turn(
         &self,
         account: u32,
         payment: Option<Payment>,
+        cancels: bool,
     ) -> Result<Option<Transfer>, Error> {
         let client = self.client.since(Instant::now());
         let turn = timeout(client.time_left(), self.shared.turns.take(account)).await;
@@ -173,6 +177,9 @@ impl Keyring {
             let transfer = payment.transfer(key.address(), 0);
             (payment.key.unwrap_or_default(), transfer)
         });
+        if let Some((id, _)) = asked.as_ref().filter(|_| cancels) {
+            self.give_up(account, id, &client).await?;
+        }
         let mut payer = Payer {
             keyring: self,
             account,
@@ -184,6 +191,7 @@ impl Keyring {
             has_marked: false,
             looked_at: None,
             pending_at: None,
+            cancels,
         };
         payer.run().await
     }
@@ -216,7 +224,7 @@ impl Payer<'_> {
             }
             let own = (books.pending.iter()).find(|it| it.key == Some(self.id()));
             self.pending_at = own.map(|it| it.transfer.sequence).or(self.pending_at);
-            let winner = match self.pending_at {
+            let winner = match self.pending_at.filter(|_| !self.cancels) {
                 Some(slot) => self.keyring.own_receipt(account, slot..=slot).await?,
                 None => None,
             };
@@ -238,23 +246,7 @@ impl Payer<'_> {
                     return Err(Error::Beaten(winner.expect("it is the call-off").into()));
                 }
                 Errand::Reused => return Err(Error::KeyReused(self.id())),
-                Errand::Recall(slots) => {
-                    // After a crash only pending rows lack their receipts, and those are new.
-                    if books.pending.is_empty() {
-                        self.keyring.recall_all(&self.client).await?;
-                    }
-                    let lane = self.key.address().lane(0).slot(slots.start).lane();
-                    let recalling = self.keyring.recall(&mut self.client, account, lane, slots);
-                    if let Some(lacking) = recalling.await? {
-                        let mut pending = books.pending.iter();
-                        let lost = pending.find(|it| it.transfer.sequence == lacking.start);
-                        if lost.is_some_and(|it| self.asked.is_none() || it.key == Some(self.id()))
-                        {
-                            return Err(Error::ReceiptExpired);
-                        }
-                        self.doubt(&top, Error::UnknownTransfers(lacking.end - lacking.start))?;
-                    }
-                }
+                Errand::Recall(slots) => self.recall(slots, &books, &top).await?,
                 Errand::Deliver(first) => {
                     let receipt = self
                         .keyring
@@ -272,13 +264,19 @@ impl Payer<'_> {
                     self.doubt(&top, Error::LooksPaid { count, first, last })?;
                 }
                 Errand::MayBeHeld(sequence) => self.doubt(&top, Error::MayBeHeld(sequence))?,
-                Errand::Unfunded(spare) => return Err(self.unfunded(spare)),
-                Errand::Look | Errand::Mark(_) | Errand::Sign(_) if !has_surveyed => {
+                Errand::Unfunded(spare) if !self.cancels => return Err(self.unfunded(spare)),
+                Errand::Unfunded(_) | Errand::Look | Errand::Mark(_) | Errand::Sign(_)
+                    if !has_surveyed =>
+                {
                     let lacking = self.keyring.survey(&self.client).await?;
                     if lacking > 0 && !self.keyring.not_paid_before {
                         return Err(Error::UnknownTransfers(lacking));
                     }
                     (has_surveyed, self.client) = (true, self.client.since(Instant::now()));
+                }
+                Errand::Unfunded(_) => return Ok(None),
+                Errand::Look | Errand::Mark(_) | Errand::Sign(_) if self.cancels => {
+                    return Ok(None);
                 }
                 Errand::Look => self.look(&books, &top).await?,
                 Errand::Send(transfer) => self.send_stored(transfer).await?,
@@ -298,6 +296,26 @@ impl Payer<'_> {
                 }
             }
         }
+    }
+
+    async fn recall(&mut self, slots: Range<u64>, books: &Books, top: &Row) -> Result<(), Error> {
+        // After a crash only pending rows lack their receipts, and those are new.
+        if books.pending.is_empty() {
+            self.keyring.recall_all(&self.client).await?;
+        }
+        let lane = self.key.address().lane(0).slot(slots.start).lane();
+        let recalling = self
+            .keyring
+            .recall(&mut self.client, self.account, lane, slots);
+        if let Some(lacking) = recalling.await? {
+            let mut pending = books.pending.iter();
+            let lost = pending.find(|it| it.transfer.sequence == lacking.start);
+            if lost.is_some_and(|it| self.asked.is_none() || it.key == Some(self.id())) {
+                return Err(Error::ReceiptExpired);
+            }
+            self.doubt(top, Error::UnknownTransfers(lacking.end - lacking.start))?;
+        }
+        Ok(())
     }
 
     fn id(&self) -> String {
@@ -372,9 +390,7 @@ impl Payer<'_> {
             Some((_, shown)) if shown.is_empty() => self.client.shown_by_any(address).await,
             refused => refused.unwrap_or_default().1,
         };
-        let (path, client, key) = (folder.clone(), self.client.clone(), self.key.clone());
-        let wallet = spawn_blocking(move || Wallet::lent(&path, client, key)).await;
-        let wallet = wallet.expect("opening does not panic")?;
+        let wallet = self.keyring.lend(self.account, &self.client).await?;
         let has_own = (books.pending.iter()).any(|it| it.transfer.sequence >= top.next);
         let (rows, is_idle) = wallet.make_way(shown, has_own).await?;
         if is_idle {

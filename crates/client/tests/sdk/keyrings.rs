@@ -289,3 +289,56 @@ async fn two_folders_that_are_open_at_once_pay_an_id_from_one_account_only() {
     _ = other.pay(1, payment(100, "withdrawal")).await;
     assert_eq!(times_paid(&scene, 100), 1, "it is paid twice");
 }
+
+/// Bug Z5210. The first try to cancel fails, and the next payment goes on with it.
+#[tokio::test]
+async fn a_cancelled_payment_is_never_sent_again_and_its_id_is_free() {
+    use lantern_client::Cancellation::{Cancelled, Paid};
+    for is_interrupted in [false, true] {
+        let scene = Scene::new();
+        let keyring = open(&scene, scene.folder.path(), Refuses(Code::Invalid)).await;
+        keyring.pay(0, payment(100, "mistake")).await.unwrap_err();
+        if is_interrupted {
+            interrupt(&scene, 0, keyring.cancel("mistake")).await;
+            end_outage(&scene);
+        }
+        keyring.close().await;
+
+        let keyring = open(&scene, scene.folder.path(), Honest).await;
+        if !is_interrupted {
+            let outcome = keyring.cancel("mistake").await.unwrap();
+            assert!(matches!(outcome, Some(Cancelled(_))), "{outcome:?}");
+        }
+        assert_eq!(
+            keyring.pay(0, payment(7, "next")).await.unwrap().sequence,
+            1
+        );
+        assert_eq!(times_paid(&scene, 100), 0);
+        assert!(keyring.cancel("mistake").await.unwrap().is_none());
+
+        keyring.pay(0, payment(100, "mistake")).await.unwrap();
+        assert!(matches!(keyring.cancel("mistake").await, Ok(Some(Paid(_)))));
+    }
+}
+
+/// Another folder took the slot, and paid the id in the next.
+#[tokio::test]
+async fn an_id_that_another_folder_has_paid_is_not_called_cancelled() {
+    let scene = Scene::new();
+    let (standby, one) = (
+        folder(&scene),
+        open(&scene, scene.folder.path(), Refuses(Code::Invalid)).await,
+    );
+    one.pay(0, payment(100, "a")).await.unwrap_err();
+    one.close().await;
+    let other = open(&scene, standby.path(), Honest).await;
+    other.pay(0, payment(7, "b")).await.unwrap();
+    other.pay(0, payment(100, "a")).await.unwrap();
+
+    let one = open(&scene, scene.folder.path(), Honest).await;
+    let outcome = one.cancel("a").await;
+    assert!(
+        matches!(outcome, Ok(Some(lantern_client::Cancellation::Paid(_)))),
+        "{outcome:?}"
+    );
+}

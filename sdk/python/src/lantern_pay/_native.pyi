@@ -187,6 +187,8 @@ class Keyring:
         """What this folder holds for `id`. Only `pay` looks for what another folder has paid."""
     def finish(self) -> int:
         """Sees every pending transfer decided, and returns how many accounts had one."""
+    def cancel(self, id: str) -> Cancellation:
+        """Calls a payment off, unless it is too late."""
     def receipt(self, transfer: Transfer) -> Receipt | None:
         """The stored receipt of a payment or a deposit."""
     def deposits(self, cursor: str | None = None) -> Deposits:

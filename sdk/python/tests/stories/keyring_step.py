@@ -14,6 +14,8 @@ def take(step):
         if step.verb == "finish":
             keyring.finish()
             return "done"
+        if step.verb == "cancel":
+            return "cancelled" if keyring.cancel(step.bills[0].id).cancelled else "paid"
         payer, bill = keyring.not_paid_before() if step.not_paid_before else keyring, step.bills[0]
         payer.pay(step.account, bill.recipient, bill.amount, id=bill.id, reference=bill.reference)
         return "paid"

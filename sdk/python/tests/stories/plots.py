@@ -62,6 +62,17 @@ def cancel(world):
 
 
 @story
+def cancel_in_place(world):
+    """Z5210."""
+    world.pay("a", fault=KEEPS)
+    world.cancel("a", in_place=True)
+    world.must_pay("next")
+    world.release()
+    world.pay("b", fault=MUTE)
+    world.cancel("b", in_place=True)
+
+
+@story
 def cancel_in_an_outage(world):
     """A treasury can cancel only what it has yet to sign."""
     world.must_pay("first")

@@ -34,7 +34,7 @@ class World:
         folder.mkdir()
 
     def device(self, name):
-        """Nobody runs two treasuries on one key, and a keyring cannot cancel, so there a wallet stands in."""
+        """Nobody runs two treasuries on one key, so there a wallet stands in."""
         if name not in self.devices:
             is_wallet = name == "spare" or (self.signer is Treasury and name != "main")
             self.devices[name] = (Wallet if is_wallet else self.signer)(self, name)
@@ -126,9 +126,9 @@ class World:
             finally:
                 device.front.fault = None
 
-    def cancel(self, name, on="main", fault=KEEPS):
-        if isinstance(self.device(on), Keyring):
-            # The guide's way: restore that account as a wallet, which must be asked for the bill before it can cancel.
+    def cancel(self, name, on="main", fault=KEEPS, in_place=False):
+        if isinstance(self.device(on), Keyring) and not in_place:
+            # Another copy cancels it, which must first be asked for the bill.
             self.lose("spare")
             self.pay(name, on := "spare", KEEPS)
         device = self.device(on)
