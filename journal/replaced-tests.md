@@ -2320,3 +2320,9 @@ In "Mend the shop's last wrong answers, stalls and pages". Nobody has judged the
 ## A report that lists no lock leaves at once
 
 "End recoveries that waited for ever" changed the set-up of `a_copys_feed_does_not_stand_for_the_whole_disks_in_a_report_between_two_that_doubt`. It ran for a second, and asserted that both still doubted, and that the copy had caught up. They are now admitted sooner. So it runs until the copy has caught up, for at most that second. Every assertion stays.
+
+## A process that is stuck marking
+
+"Have Rules::turn decide for the wallet, the keyring and the treasury" replaced `no_payment_passes_a_process_that_is_still_marking`. It demanded that a payment fail beside a process whose gateway is silent, which is [Z7510](bugs/Z7510-a-stuck-marker-stops-its-folder.md).
+`a_process_that_is_stuck_marking_…` demands that it is paid, and that the ledger has one marker, its payment, and only then the plain one. That a repeat does not wait moved to `those_that_wait_to_mark_…`. No test now demands the refusal of a waiter whose time runs out.
+`wallet-rules/tests/turns.rs` only calls `errand`, the new name of what it called.

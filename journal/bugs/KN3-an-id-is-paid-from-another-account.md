@@ -13,6 +13,7 @@
 **What is left.**
 
 - Another folder pays after this one has caught up, or has only a pending transfer. Two accounts share no slot, so no quorum can choose between them. To route every id through one account would cap the keyring at one account's rate.
+  To read every account again whenever a keyring goes from idle to paying would leave only folders that pay at the same time. That was weighed, and not built: a lone payment would wait for a read of each 1,024 accounts, so it could serve only small keyrings.
 - With over 65,536 accounts, the read is spared if the outbox is the very file that last caught up. Otherwise each restart of a million would stall for as long as it takes to read them all. A disk that goes back in place evades that.
 - Only the newest 256 lookalikes are tried, since a million accounts may have paid one fee. A stamp that is the same for all accounts would need no bound, but no wallet or earlier release would know it.
 - A payment with a reference that 0.3.0 made has no marker.

@@ -1024,12 +1024,12 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5106](Z5106-giving-way-to-a-dead-standby.md) | 3 | A validator gives way to a standby that is dead, until it is restarted | Fixed |
 | [Z5615](Z5615-chown-looks-like-a-restore.md) | 3 | `chown -R` on an anchor's files counts as a restore, and costs a recovery | Fixed while both run |
 | [Z5103](Z5103-earliest-denies-a-kept-receipt.md) | 3 | `?earliest=true` says 410 once `f + 1` validators lack a receipt that others keep | Fixed |
-| [Z5210](Z5210-a-keyring-cannot-cancel.md) | 3 | A keyring's payment cannot be cancelled as its guide says | Open |
+| [Z5210](Z5210-a-keyring-cannot-cancel.md) | 3 | A keyring's payment cannot be cancelled as its guide says | Fixed |
 | [Z7027](Z7027-a-missing-file-ends-a-replacement.md) | 3 | With the ceremony's file missing, `holder join` calls a replacement done, and the leaver can still sign | Open |
 | [Z7028](Z7028-two-of-three-cannot-sign.md) | 3 | A shared account that is funded before its ceremony's last lap is lost with one holder and the file | Open |
-| [Z5215](Z5215-one-gateway-stalls-a-keyring.md) | 3 | One hostile gateway holds a keyring's payments up for over 20 s | Open |
-| [Z5004](Z5004-a-dead-gateway-stalls-a-beaten-run.md) | 3 | Beside a dead gateway, payouts stop for 30 s once another copy of the key takes a slot | Open |
-| [Z5006](Z5006-a-hung-gateway-costs-five-seconds.md) | 3 | One hung gateway costs each payment 4 to 6 s, if the account is on two devices | Open |
+| [Z5215](Z5215-one-gateway-stalls-a-keyring.md) | 3 | One hostile gateway holds a keyring's payments up for over 20 s | Fixed |
+| [Z5004](Z5004-a-dead-gateway-stalls-a-beaten-run.md) | 3 | Beside a dead gateway, payouts stop for 30 s once another copy of the key takes a slot | Fixed |
+| [Z5006](Z5006-a-hung-gateway-costs-five-seconds.md) | 3 | One hung gateway costs each payment 4 to 6 s, if the account is on two devices | Fixed |
 | [Z5007](Z5007-a-dead-indexer-holds-up-a-keyring.md) | 3 | One dead indexer holds up a restored keyring for over 30 s | Fixed |
 | [Z7021](Z7021-a-failed-hsm-keeps-the-lead.md) | 2 | A shop's instance whose HSM has failed keeps the lead, so no payout goes | Fixed |
 | [Z7046](Z7046-an-archive-misses-receipts-in-silence.md) | 3 | An archive that has missed receipts does not say so | Open |
@@ -1151,12 +1151,15 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7087](Z7087-ignoring-one-column-ignores-others.md) | 1 | `--ignore-column '#'` also ignores unnamed checkboxes | Fixed |
 | [Z7442](Z7442-an-id-is-paid-again-with-new-terms.md) | 1 | A restored keyring pays an id again if its reference has changed | Fixed |
 | [Z7447](Z7447-far-plain-payments-starve-a-marker.md) | 2 | Plain payments still starve a marker when the gateway is far | Fixed |
-| [Z7510](Z7510-a-stuck-marker-stops-its-folder.md) | 2 | A marker that cannot get through stops every other process of its folder | Open |
+| [Z7510](Z7510-a-stuck-marker-stops-its-folder.md) | 2 | A marker that cannot get through stops every other process of its folder | Fixed |
 | [Z7511](Z7511-history-calls-a-shared-row-confirmed.md) | 1 | `lantern history` calls a shared row confirmed | Fixed |
 | [Z7512](Z7512-an-offline-order-is-paid-again.md) | 1 | After founding again, `lantern sign` pays an old order again | Fixed |
 | [Z7513](Z7513-a-second-founding-ends-a-doubt.md) | 1 | A second founding turns a doubt into the owner's word | Fixed |
 | [Z7514](Z7514-a-wallet-speaks-for-a-keyring.md) | 1 | A wallet's whole outbox speaks for the keyring in its folder | Fixed |
-| [Z7517](Z7517-marked-payments-queue-too-long.md) | 3 | Payments with an id and a reference queue for the turn, and the later ones fail | Open |
+| [Z3307](Z3307-two-regions-two-gateways.md) | 2 | Devices in two regions choose different gateways | Partly fixed |
+| [Z7680](Z7680-the-treasury-signs-into-a-contest.md) | 2 | The treasury signs into a slot that its read shows contested | Fixed |
+| [Z7681](Z7681-a-wallet-that-caught-up-does-not-look.md) | 2 | A wallet that caught up earlier signs a rival of a lock that it could see | Fixed |
+| [Z7517](Z7517-marked-payments-queue-too-long.md) | 3 | Payments with an id and a reference queue for the turn, and the later ones fail | Fixed |
 | [Z7518](Z7518-a-prune-ends-a-doubt.md) | 1 | After `lantern prune`, a shared row is called paid | Fixed |
 | [Z7088](Z7088-own-lookalikes-hide-a-paid-id.md) | 1 | An account's own look-alikes hide an id that another account paid | Fixed |
 | [Z7085](Z7085-plain-payments-starve-a-marker.md) | 2 | Another process's plain payments starve a payment with a marker | Fixed |

@@ -8,7 +8,7 @@
 
 **Cause.** Neither can tell this from a history in which the other does not exist, so each must sign. Nor can it tell a shared gateway that is cut off from one that is dead, so it must at last use another. Each transfer may then reach half of the honest validators first. With `f` silent, steps 4 and 5 of [K4](K4-a-restore-signs-a-rival.md) follow.
 
-**Fix.** None. That argument is for wallets under today's protocol. It does not cover the default of near gateways, which makes the race possible with no fault. One order of gateways for every region would narrow it, for a longer round trip.
+**Fix.** None. That argument is for wallets under today's protocol. It does not cover the default of near gateways, which makes the race possible with no fault. One order of gateways for every region would narrow it, for a longer round trip. Signers now use that [once they have seen another copy](Z3307-two-regions-two-gateways.md).
 
 **Test.** `a_rival_that_a_wallet_could_not_see_holds_no_money`, in `crates/client/tests/sdk/thawing.rs`, is expected to fail.
 

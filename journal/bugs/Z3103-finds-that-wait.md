@@ -6,7 +6,7 @@ Models found these, as testers and as readers. None has a test in CI. Each gets 
 
 | Id | What happens | How it is known | A likely cure |
 |---|---|---|---|
-| Z3307 | Wallets choose a near gateway, so two devices in two regions can split the votes ([W27](W27-two-devices-split-the-votes.md)) | Only read in the code | One order of gateways, unless the key has one device. [That more than doubles a tap](../decisions/paying-with-no-read.md#one-order-of-gateways) |
+| Z3307 | Wallets choose a near gateway, so two devices in two regions can split the votes ([W27](W27-two-devices-split-the-votes.md)) | Since [partly fixed](Z3307-two-regions-two-gateways.md) | One order of gateways, unless the key has one device. [That more than doubles a tap](../decisions/paying-with-no-read.md#one-order-of-gateways) |
 
 A twin of a fixed bug was seen too, and has since been fixed as [Z4220](Z4220-a-clickhouse-password-in-the-clear.md).
 

@@ -1,6 +1,6 @@
 # Z5004: Beside a dead gateway, payouts stop for 30 s once another copy of the key takes a slot
 
-> 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
+> 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
 **Found by** a model, as a tester.
 
@@ -11,6 +11,8 @@ Run s4 met this by chance. Payouts that were certified stayed `signed`, and noth
 **Cause, as read.** `pay_run` in `crates/client/src/client/stream.rs` asks for the proof only once `send_with_retries` has ended.
 That ends when every gateway has refused, or at the timeout. A dead gateway never refuses.
 
-**What might mend it.** At the first `conflict`, send that transfer alone, beside the stream.
+**Fix.** At the first `conflict`, the first open transfer is sent alone, beside the stream, and so on until one is proved beaten or contested. To stop the stream there instead would let a liar slow a run to one transfer at a time.
 
-No fix has been tried. **The test** is [its script](../../check/open-bugs/validators/z5004_a_dead_gateway_stalls_a_beaten_run.py), which is expected to show it.
+**Cost.** A gateway that cries `conflict` has some transfers sent twice. In the bug's script the treasury and `lantern payout` now take 0.6 s and 0.7 s, with the gateway dead or not.
+
+**Test.** `a_run_learns_that_it_was_beaten_beside_a_dead_gateway`, in `crates/client/tests/sdk/waiting.rs`.

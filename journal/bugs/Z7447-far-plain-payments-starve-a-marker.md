@@ -13,4 +13,4 @@ A longer fixed wait would only have moved the bug to a longer round trip. The fi
 
 **The cost.** A payment with a short timeout can now fail beside a slow marker, where it used to make that fail. In three runs of the script each marked payment went through, with two markers, in 7 to 14 s. In the slowest, on an overloaded machine, some plain ones timed out as `pending`.
 
-**The test** is `no_payment_passes_a_process_that_is_still_marking`, in `client/tests/sdk/markers.rs`.
+**The test** was replaced with the fix of [Z7510](Z7510-a-stuck-marker-stops-its-folder.md). It is in `client/tests/sdk/markers.rs`.

@@ -121,11 +121,11 @@ impl Wallet {
         };
         match Rules::turn(footing) {
             Turn::Finish => free.map(|()| Taken::Stale),
+            // The read does not count what others learnt while this queued, or what their markers gave back.
+            Turn::Recall | Turn::Unfunded if has_queued && next != ready.next => Ok(Taken::Stale),
             Turn::Recall => Err(Error::UnknownTransfers(unchecked)),
             Turn::CalledOff | Turn::Doubt => unpaid.map(|()| Taken::Stale),
             Turn::MayBeHeld => Err(Error::MayBeHeld(hiding.unwrap_or(next))),
-            // The read does not count what those markers gave back.
-            Turn::Unfunded if has_queued && next != ready.next => Ok(Taken::Stale),
             Turn::Unfunded => Err(unfunded(network, footing.needed, footing.spare)),
             Turn::Made => unpaid.and_then(|()| self.sign_all(books, ready, tally)),
             _ if ready.aim == Aim::Check => Ok(Taken::Signed(Vec::new(), 0)),
