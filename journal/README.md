@@ -58,7 +58,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Whose answer counts](decisions/whose-answer-counts.md) | A validator that may have forgotten is no evidence that something did not happen. | Holds |
 | [Salvaging a store](decisions/salvaging-a-store.md) | A damaged store keeps what verifies, and sets the rest aside. | Holds |
 | [One rule for "has this been paid?"](decisions/one-rule-for-already-paid.md) | Every way to sign asks one rule whether a payment has been made. | Holds |
-| [Where the wallet and the keyring decide to sign](decisions/where-signers-decide.md) | The rules tell a keyring when to look and when to pay a marker. The wallet shares those rules, but not yet `turn`. It also has what the fixes cost. | Holds |
+| [Where signers decide to sign](decisions/where-signers-decide.md) | Every signer brings the same facts to `turn`. That found two bugs, and made none of them shorter. It also has what the fixes cost. | Holds |
 | [Moves that let work go on side by side](decisions/pure-moves.md) | Two crates of rules, requests by purpose, a committee apart from the genesis, and a frozen log. | Holds |
 | [Fewer constants, and no circles of imports](decisions/fewer-constants.md) | What is assumed of the network is said once, and a type lies below the code that works on it. | Holds |
 | [Books and files that give the right answer](decisions/true-books.md) | Columns by name, lists in the order of commits, dates from receipts, and refunds that name their payment. | Holds |

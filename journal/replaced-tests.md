@@ -2326,3 +2326,5 @@ In "Mend the shop's last wrong answers, stalls and pages". Nobody has judged the
 "Have Rules::turn decide for the wallet, the keyring and the treasury" replaced `no_payment_passes_a_process_that_is_still_marking`. It demanded that a payment fail beside a process whose gateway is silent, which is [Z7510](bugs/Z7510-a-stuck-marker-stops-its-folder.md).
 `a_process_that_is_stuck_marking_…` demands that it is paid, and that the ledger has one marker, its payment, and only then the plain one. That a repeat does not wait moved to `those_that_wait_to_mark_…`. No test now demands the refusal of a waiter whose time runs out.
 `wallet-rules/tests/turns.rs` only calls `errand`, the new name of what it called.
+
+Five tests in `cli/tests/treasury_lanes.rs` planted a deadlock, and relied on the treasury to sign into it, which is [Z7680](bugs/Z7680-the-treasury-signs-into-a-contest.md). A relay now hides the locks from it until it has sent that run. No assertion changed. A new test has the same set-up with nothing hidden.

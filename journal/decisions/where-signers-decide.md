@@ -1,15 +1,41 @@
-# Where the wallet and the keyring decide to sign
+# Where signers decide to sign
 
 > 2027-01-10, `a6fbfea4`. **Holds.**
 
 **The problem.** Testers of 0.3.0 found that the keyring lacked three steps that the wallet had: a marker, a look for locks, and an end after a call-off. The aim was for `Rules::turn` to make every decision for both, so that each would have less code.
 
-**What was done.** `turn` now says `Look` and `Mark`, and the keyring obeys. The wallet asks the same `Asked::marker`, and both use one search for a contest. A keyring that finds another's transfer lends the account to a wallet, and has no code of its own for that.
+**The first step.** `turn` now says `Look` and `Mark`, and the keyring obeys. The wallet asks the same `Asked::marker`, and both use one search for a contest. A keyring that finds another's transfer lends the account to a wallet, and has no code of its own for that.
 
-**What was not.** The wallet still does not call `turn`, and both signers grew. `turn` signs one transfer, for the next slot, when nothing is pending. The wallet signs runs of 4,096 ahead of what has settled, behind other processes' rows, with tills and homes. To put it on `turn` is to give that up, or to move most of `review.rs` and `sendable.rs` into the rules. Neither was tried.
+**What that left.** The wallet did not call `turn`, and both signers grew. `turn` signs one transfer, for the next slot, when nothing is pending. The wallet signs runs of 4,096 ahead of what has settled, behind other processes' rows, with tills and homes. To put it on `turn` is to give that up, or to move most of `review.rs` and `sendable.rs` into the rules. Neither was tried.
 So three decisions are still made twice: when to look, whether the last slot is a payment's marker, and whether a closed lane may hide an id.
 
-## What the fixes cost
+## One `turn` for all
+
+| Option | Verdict |
+|---|---|
+| The wallet and the treasury fill in the keyring's `Books` | On paper only. Most fields would have been empty or made up, since neither keeps such records, and a run of 4,096 would be compared with each of them |
+| Move `review.rs` and `sendable.rs` into the rules | Not tried. They are searches of SQLite, which only the wallet needs |
+| `turn` takes facts, as TypeScript's port already did | Built. `Footing` has 13, and no default, so a signer that leaves one out does not compile. `wallet-cases.json` holds the port to the same answers |
+
+The keyring's old function is now `errand`, which works the facts out. The wallet asks in the transaction that signs, for a marker too. The treasury asks for its account, for each payout and for the run.
+To answer every question found two that had never been asked: [Z7680](../bugs/Z7680-the-treasury-signs-into-a-contest.md) and [Z7681](../bugs/Z7681-a-wallet-that-caught-up-does-not-look.md). The stories had missed both.
+
+**What is still decided elsewhere.**
+
+- Each signer finds its facts in its own store, and a wrong fact is as bad as a question left out. A wallet's review also refuses before `turn` is asked.
+- `Wallet::sign` sends nothing, so it pays no marker. The treasury pays none either, and `limit_run` says when it pays a proof.
+- The checks of a payee, a screen and an earlier founding, and the offline signer. Openings, refunds and call-offs have their own shared rules.
+
+**The signers did not shrink.** That aim was a wrong guess: the decisions were a few lines each, and the bulk is finding the facts. These are lines that are neither blank nor comments.
+
+| | `6b8a55a2` | Before this step | After it, and the fixes beside it |
+|---|---|---|---|
+| The wallet | 6,060 | 6,535 | 6,712 |
+| The keyring | 1,940 | 2,623 | 2,697 |
+| The treasury, with `slots.rs`, `hidden.rs` and `funds.rs` | 1,346 | 1,706 | 1,752 |
+| The rules | 946 | 1,026 | 1,107 |
+
+## What the first step's fixes cost
 
 One Python process, four validators of 0.3.0 and an indexer, on four cores of a busy machine. Two runs of each, in turn. **The new SDK was a debug build, and the old a release build,** so compare each row with the unchanged row above it.
 

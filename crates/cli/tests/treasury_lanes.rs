@@ -3,7 +3,11 @@
 mod harness;
 
 use futures_util::future::join_all;
-use harness::{Net, Process, Server, eventually, links::Links, votes::votes_for};
+use harness::{
+    Net, Process, Server, eventually,
+    links::{Blinds, Links},
+    votes::votes_for,
+};
 use lantern_merchant::Config;
 use lantern_protocol::{Address, Lane, Reference, Transfer, api::NetworkStatus};
 use serde_json::{Value, json};
@@ -19,6 +23,7 @@ struct Exchange {
     service: Option<Process>,
     net: Net,
     links: Links,
+    blinds: Blinds,
     runtime: Runtime,
     config: Config,
 }
@@ -28,11 +33,12 @@ impl Exchange {
         let net = Net::prepare("--reserve 0.10");
         let links = Links::lay(&net);
         let net = net.started();
+        let blinds = Blinds::lay(&net, "blinded");
         let listen = harness::reserve_address();
         let table = std::env::var("LANTERN_TEST_TABLE")
             .map_or("none".into(), |server| server + "/postgres");
         net.run(&format!(
-            "merchant init --name Hot --wallet localnet/wallets/bob --listen {listen} --send-log-table {table}"
+            "merchant init --name Hot --wallet localnet/wallets/bob --network blinded --listen {listen} --send-log-table {table}"
         ))
         .ok();
         let config = Config::load(&net.path("merchant.toml")).unwrap();
@@ -40,6 +46,7 @@ impl Exchange {
             service: None,
             net,
             links,
+            blinds,
             runtime: Runtime::new().unwrap(),
             config,
         };
@@ -215,6 +222,7 @@ fn a_deadlock_holds_its_run_and_the_treasury_pays_on_with_its_depth() {
     let [one, other] =
         [300, 400].map(|amount| exchange.by_hand(next, exchange.net.address("shop"), amount));
     exchange.plant("bob", &[one, one, other, other]);
+    exchange.blinds.lower();
     let held = exchange.withdraw("held", 500);
     exchange.once("treasury", "lane", 1.into());
     let later = exchange.paid("later", 200);
@@ -253,6 +261,7 @@ fn a_held_run_whose_rival_wins_is_paid_once_and_the_rest_is_taken_back() {
         .iter()
         .for_each(|id| _ = exchange.payout_once(id, "awaiting_funds"));
     exchange.net.kill(Server::Validator(3));
+    exchange.blinds.lower();
     let [one, other] =
         [300, 400].map(|amount| exchange.by_hand(1, exchange.net.address("shop"), amount));
     exchange.plant("bob", &[one, one, other]);
@@ -365,6 +374,7 @@ fn rival_openings_are_passed_by_a_higher_one_which_holds_the_same_payout() {
     let [one, other] = [1_000, 2_000].map(|base| Transfer::opening(exchange.lane(1), base));
     exchange.plant("bob", &[one, one, other, other]);
 
+    exchange.blinds.lower();
     let held = exchange.withdraw("held", 500);
     for key in ["later", "after a restore"] {
         exchange.once("treasury", "lane", 2.into());
@@ -391,6 +401,7 @@ fn twins_on_one_table_thaw_at_once_and_pay_each_request_once() {
     let [one, other] =
         [300, 400].map(|amount| exchange.by_hand(next, exchange.net.address("shop"), amount));
     exchange.plant("bob", &[one, one, other, other]);
+    exchange.blinds.lower();
     let held = exchange.withdraw("held", 500);
     exchange.payout_once(&held, "signed");
 
@@ -453,6 +464,21 @@ fn a_contest_after_a_start_holds_no_payout() {
     exchange.assert_paid_and_balanced(50_200);
 }
 
+/// Z7680.
+#[test]
+fn nor_does_one_that_a_read_shows() {
+    let exchange = Exchange::open();
+    let next = exchange.paid("first", 100)["sequence"].as_u64().unwrap() + 1;
+    let [one, other] =
+        [30, 40].map(|amount| exchange.by_hand(next, exchange.net.address("shop"), amount));
+    exchange.plant("bob", &[one, one, other, other]);
+    exchange.paid("large", 50_000);
+    eventually("the hold is shown", || {
+        exchange.get("treasury")["held"][0]["amount"] == "40"
+    });
+    exchange.assert_paid_and_balanced(50_100);
+}
+
 #[test]
 fn a_withdrawal_to_a_frozen_account_waits_for_a_second_key() {
     let exchange = Exchange::open();
@@ -500,6 +526,7 @@ fn a_call_off_that_meets_a_deadlock_is_sent_again_in_the_next_lane() {
     let [one, other] =
         [300, 400].map(|amount| exchange.by_hand(next, exchange.net.address("shop"), amount));
     exchange.plant("bob", &[one, one, other, other]);
+    exchange.blinds.lower();
     let answer = exchange.post(&format!("payouts/{unwanted}/cancel"), "k", json!({}));
     assert_eq!(answer["status"], "cancelled");
     exchange.assert_paid_and_balanced(100);

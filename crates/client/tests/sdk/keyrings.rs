@@ -290,6 +290,14 @@ async fn two_folders_that_are_open_at_once_pay_an_id_from_one_account_only() {
     assert_eq!(times_paid(&scene, 100), 1, "it is paid twice");
 }
 
+/// For a keyring whose gateway passes nothing on.
+async fn leave_pending(scene: &Scene, keyring: &Keyring, id: &str) {
+    tokio::select! {
+        ended = keyring.pay(0, payment(100, id)) => panic!("{ended:?}"),
+        () = scene.fake.after_a_transfer() => {}
+    }
+}
+
 /// Bug Z5210. The first try to cancel fails, and the next payment goes on with it.
 #[tokio::test]
 async fn a_cancelled_payment_is_never_sent_again_and_its_id_is_free() {
@@ -297,7 +305,7 @@ async fn a_cancelled_payment_is_never_sent_again_and_its_id_is_free() {
     for is_interrupted in [false, true] {
         let scene = Scene::new();
         let keyring = open(&scene, scene.folder.path(), Refuses(Code::Invalid)).await;
-        keyring.pay(0, payment(100, "mistake")).await.unwrap_err();
+        leave_pending(&scene, &keyring, "mistake").await;
         if is_interrupted {
             interrupt(&scene, 0, keyring.cancel("mistake")).await;
             end_outage(&scene);
@@ -329,7 +337,7 @@ async fn an_id_that_another_folder_has_paid_is_not_called_cancelled() {
         folder(&scene),
         open(&scene, scene.folder.path(), Refuses(Code::Invalid)).await,
     );
-    one.pay(0, payment(100, "a")).await.unwrap_err();
+    leave_pending(&scene, &one, "a").await;
     one.close().await;
     let other = open(&scene, standby.path(), Honest).await;
     other.pay(0, payment(7, "b")).await.unwrap();
