@@ -20,6 +20,8 @@ So three decisions are still made twice: when to look, whether the last slot is 
 The keyring's old function is now `errand`, which works the facts out. The wallet asks in the transaction that signs, for a marker too. The treasury asks for its account, for each payout and for the run.
 To answer every question found two that had never been asked: [Z7680](../bugs/Z7680-the-treasury-signs-into-a-contest.md) and [Z7681](../bugs/Z7681-a-wallet-that-caught-up-does-not-look.md). The stories had missed both.
 
+After it the stories passed on their fixed seeds, and on 200 new ones (8101 to 8300) for each of the four signers, at the first try. That build did not yet have the shop's last fixes.
+
 **What is still decided elsewhere.**
 
 - Each signer finds its facts in its own store, and a wrong fact is as bad as a question left out. A wallet's review also refuses before `turn` is asked.
