@@ -9,7 +9,7 @@
 **Cause, as read.** `caught` in `crates/gateway-rules/src/evidence.rs` is a set of seats. So are the files in `crates/gateway/src/evidence.rs`. `prose` in `crates/cli/src/status.rs` ignores the proof's committee.
 
 **The fix.** One proof is kept for each key, in the rules, the engine and the folder. `lantern status` and the status page do not name the present holder for an earlier key, and `double_voters` counts only keys in office.
-Its twin was a proof of a committee that a restarted gateway did not know yet, which was set aside as damaged. It now waits for the rosters.
+Its twin was a proof of a committee that a restarted gateway did not know yet, which was set aside as damaged. It now waits for the rosters. And `lantern status` called such a proof false if the gateway had not given them yet, which made the test fail once in nine runs.
 
 **What it cost.** Nothing.
 

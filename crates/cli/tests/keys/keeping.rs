@@ -272,6 +272,7 @@ async fn a_newcomer_inherits_nothing_and_its_predecessor_says_that_it_is_retired
         net.launch(Gateway(0));
         let has_all = |it: &str| it.matches("\"second\"").count() == count;
         says(&format!("{url}/v1/status"), has_all).await;
+        says(&format!("{url}/v1/rosters"), |it| it.contains("signatures")).await;
         let status = format!(
             "status --gateway {url} {}",
             stale(net, &format!("s{count}"))
@@ -290,4 +291,14 @@ async fn a_newcomer_inherits_nothing_and_its_predecessor_says_that_it_is_retired
             .await
             .contains("Validator 3 SIGNED TWICE")
     );
+
+    // A gateway that has yet to hear from a quorum gives no rosters.
+    net.kill_all();
+    net.launch(Gateway(0));
+    says(&format!("{url}/v1/status"), |it| {
+        it.matches("\"second\"").count() == 2
+    })
+    .await;
+    net.run(&format!("status --gateway {url} {}", stale(&net, "last")))
+        .fails("cannot be checked yet");
 }
