@@ -37,6 +37,15 @@ After it the stories passed on their fixed seeds, and on 200 new ones (8101 to 8
 | The treasury, with `slots.rs`, `hidden.rs` and `funds.rs` | 1,346 | 1,706 | 1,752 |
 | The rules | 946 | 1,026 | 1,107 |
 
+One Python process, in two runs, on a machine with a load of over 60. 0.3.0 is a release build, and the others are debug builds. The noise is as large as any change.
+
+| | 0.3.0 | Before this step | After it |
+|---|---|---|---|
+| A wallet pays an id. Median of 30 | 41, 41 ms | 15, 19 ms | 19, 27 ms |
+| An id with a reference | 41, 42 ms | 30, 36 ms | 30, 46 ms |
+| A list of 4,000 | 0.47, 0.35 s | 0.54, 0.50 s | 0.53, 0.58 s |
+| A keyring pays from 4,000 accounts | 0.19, 0.26 s | 0.81, 0.93 s | 0.66, 0.72 s |
+
 ## What the first step's fixes cost
 
 One Python process, four validators of 0.3.0 and an indexer, on four cores of a busy machine. Two runs of each, in turn. **The new SDK was a debug build, and the old a release build,** so compare each row with the unchanged row above it.

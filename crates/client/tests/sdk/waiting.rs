@@ -12,8 +12,9 @@ use tokio::time::timeout;
 
 const NEVER: Duration = Duration::from_secs(3_600);
 
+/// It must end before a silent request is given up, at 35 s.
 async fn soon<T>(work: impl Future<Output = T>) -> T {
-    timeout(NEVER / 60, work).await.expect("it is held up")
+    timeout(NEVER / 120, work).await.expect("it is held up")
 }
 
 /// Bug Z5004.
