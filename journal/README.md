@@ -51,6 +51,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Lineups: the model](decisions/lineups-model.md) | How far that design is checked, and what is only argued. | Holds |
 | [Founding again](decisions/founding-again.md) | After more than `f` lost disks, a new network begins from all that can be proved. No loss is accepted. | Holds |
 | [Founding again fails closed](decisions/founding-fails-closed.md) | Whatever was gathered and is not counted makes the result incomplete. | Holds |
+| [Ask the past what is asked of the present](decisions/asking-the-past.md) | After founding again, old records answer the same questions as new ones, and must add up to the opening balance. | Holds |
 | [Tenures without clocks](decisions/tenures-without-clocks.md) | Twins and key files are ordered by tenures, and not by clocks. | Partly holds |
 | [Small proofs](decisions/small-proofs.md) | Cheap attacks on checkpoints end, and operators see and shun the liars behind the rest. [Exact cuts](proposals/exact-cuts.md) lost. | Holds |
 | [Taking the gate out](decisions/taking-the-gate-out.md) | The gate was switched on, broken by its tester, and removed. | Holds |

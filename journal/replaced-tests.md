@@ -2328,3 +2328,9 @@ In "Mend the shop's last wrong answers, stalls and pages". Nobody has judged the
 `wallet-rules/tests/turns.rs` only calls `errand`, the new name of what it called.
 
 Five tests in `cli/tests/treasury_lanes.rs` planted a deadlock, and relied on the treasury to sign into it, which is [Z7680](bugs/Z7680-the-treasury-signs-into-a-contest.md). A relay now hides the locks from it until it has sent that run. No assertion changed. A new test has the same set-up with nothing hidden.
+In "Ask the past what is asked of the present, after founding again". Nobody has judged these.
+
+- The shops' tests of `founded_again.rs` have moved to `founded_again/shops.rs`. They, and four of wallets, now found the network again with its last balances, where they took its first. That had undone every payment, which old records now notice. Their assertions are the same.
+- In `a_doubt_outlasts_a_second_founding` Bob pays one more id, before he is paid, and in `a_wallets_outbox_does_not_speak_for_the_keyring_in_its_folder` the account is funded once. Each wallet would otherwise need its owner's word, and the test would show nothing.
+- Two expected failures must now pass: `a_killed_shops_books_are_not_taken_without_their_wal` and `a_stale_folder_pays_no_old_id_again`. Two narrower ones take their place.
+- `the_books_of_each_release_are_read_and_left_as_they_were` gives the operator's word, since its network has no opening balances.

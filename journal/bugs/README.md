@@ -1170,6 +1170,18 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7443](Z7443-a-restored-table-changes-a-statement.md) | 1 | After a restore of the table and `merchant halt`, an ended statement changes, with status 200 | Fixed |
 | [Z7448](Z7448-a-slow-clock-empties-the-gap.md) | 1 | A slow clock at the start makes the gap of a loss too short, and an ended statement changes | Fixed |
 | [Z7515](Z7515-old-books-without-their-wal.md) | 1 | A shop's old books, moved without their `-wal`, let an old key be paid again | Partly fixed |
+| [Z7640](Z7640-an-order-is-paid-again-under-another-name.md) | 1 | After founding again, an order is paid again under another name | Fixed |
+| [Z7641](Z7641-a-paid-invoice-opens-again.md) | 1 | After founding again, a paid invoice's key opens a new invoice | Fixed |
+| [Z7642](Z7642-old-settings-stop-a-shop.md) | 1 | After founding again, a shop's old settings falsify its statement, and stop its payouts | Fixed |
+| [Z7643](Z7643-an-early-deposit-is-lost.md) | 1 | After founding again, a deposit from before `init` is lost in silence | Fixed |
+| [Z7644](Z7644-a-second-founding-frees-old-keys.md) | 1 | A second founding frees a shop's oldest keys | Fixed |
+| [Z7645](Z7645-a-keyring-frees-what-it-held.md) | 1 | After founding again, a keyring spends a deposit that its hook refused | Fixed |
+| [Z7646](Z7646-a-payout-cannot-go-on.md) | 3 | After founding again, a payout with old rows cannot go on | Fixed |
+| [Z7647](Z7647-another-accounts-books-pass.md) | 3 | `[former]` takes another account's books | Fixed |
+| [Z7648](Z7648-an-older-auditor-counts-a-stake.md) | 3 | An auditor on 0.3.0 counts a stake as reserves | Fixed |
+| [Z7710](Z7710-a-reference-with-no-id-skips-the-doubt.md) | 1 | After founding again, a restored wallet pays a reference with no id unasked | Fixed |
+| [Z7711](Z7711-deposit-links-are-forgotten.md) | 2 | After founding again, a shop forgets whose each deposit reference is | Fixed |
+| [Z7712](Z7712-no-books-outlasts-a-founding.md) | 1 | `books = []` outlasts a second founding | Fixed |
 | [Z7516](Z7516-a-halt-under-a-fast-clock.md) | 2 | `merchant halt` under a fast clock refuses statements for as long as the clock was wrong by | Fixed |
 | [Z7481](Z7481-a-quiet-read-waits-for-the-silent.md) | 3 | A quiet read waits for a silent validator, where a whole read is prompt | Open |
 | [Z7446](Z7446-a-fast-clock-stops-screened-deposits.md) | 2 | A fast clock stops screened deposits, after it is mended too | Fixed |

@@ -28,8 +28,13 @@
 
 **Its tests** are in [`founded_again.rs`](../../crates/cli/tests/founded_again.rs), `merchant/src/books/former.rs` and `founded-again.test.ts`.
 
+## Stale records
+
+A backup of a folder or of the books, or a folder whose twin paid after it last did, looked whole. It seemed that only the old ledger could show otherwise. But the opening balance is a trace of that ledger, so [records must now add up to it](../decisions/asking-the-past.md).
+That also shows a deposit which a shop's old books never saw.
+
 ## What is left
 
-Old records that are stale look whole: a backup of a folder or of the books, or a folder whose twin paid after it last did. Only the old ledger could show that, and it is gone. A deposit that the old books never saw is in the opening balance, unscreened.
-To ask every folder for the word would close this for wallets. But the answer would then be "create the file" for all, and those who kept their folders would learn nothing from it.
-`a_stale_folder_pays_no_old_id_again` is expected to fail.
+Records that lack just as much coming in as going out still add up: `a_stale_folder_that_adds_up_pays_no_old_id_again` and `stale_books_that_add_up_pay_no_old_key_again` are expected to fail.
+A keyring's sums are not compared, so a stale one still looks whole, and spends a deposit that its old inbox never heard of. Its ids span all its accounts, so it would have to learn a million opening balances before its first payment. That was not tried.
+To ask everyone for the word would close all this. But the answer would then be "create the file" for all, and those who kept their records would learn nothing from it.

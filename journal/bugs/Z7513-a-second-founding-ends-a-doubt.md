@@ -12,6 +12,6 @@
 
 **The cost.** A folder that paid no id between two foundings needs the word, even if it is whole. Opening a folder on such a network looks for one more file.
 
-**It cannot see** a middle network on which only 0.3.0 opened the folder, since that left no note. A shop that names only its newest books has the same hole, by reading. Both are stale records that look whole, which is what is left of [Z7121](Z7121-what-a-new-founding-still-forgets.md).
+**It cannot see** a middle network on which only 0.3.0 opened the folder, since that left no note. A shop that named only its newest books had the same hole: [Z7644](Z7644-a-second-founding-frees-old-keys.md).
 
 **The test** is `a_doubt_outlasts_a_second_founding`, in `cli/tests/founded_again.rs`.

@@ -18,10 +18,13 @@
 
 **What it cost.** A stop takes a checkpoint, and up to 15 s beside a long read or a hung write. It then exits with 1, and says that the `-wal` is needed. That path has no test. No payment does more work.
 
-**Tested by** `a_shop_that_is_stopped_leaves_its_books_in_one_file` and `no_new_books_are_begun_over_the_wal_of_the_old`, in [`founded_again.rs`](../../crates/cli/tests/founded_again.rs).
+**Tested by** `a_shop_that_is_stopped_leaves_its_books_in_one_file` and `no_new_books_are_begun_over_the_wal_of_the_old`, in [`founded_again/shops.rs`](../../crates/cli/tests/founded_again/shops.rs).
+
+## The second fix
+
+If the shop was killed, or ran 0.3.0, and the `-wal` was deleted or left behind, the file still passed. Now [former books must end at the opening balance](../decisions/asking-the-past.md), and `a_killed_shops_books_are_not_taken_without_their_wal` passes.
+A mark of a clean stop was weighed. It would doubt every backup and all books of 0.3.0, and show nothing about a stale copy that has it.
 
 ## What is left
 
-The shop was killed, or ran 0.3.0, and the `-wal` is deleted, or is left in a folder that the new shop does not use. `a_killed_shops_books_are_not_taken_without_their_wal` is expected to fail.
-
-One cure was weighed, and not built for lack of time. A clean stop could mark the file, and unmarked books with no `-wal` be refused. But a backup, and whole books of 0.3.0 that any SQLite tool has closed, have neither, so their owner needs a way to give its word.
+A lost `-wal` in which just as much came in as went out. That is what is left of [Z7121](Z7121-what-a-new-founding-still-forgets.md#what-is-left).

@@ -11,11 +11,9 @@ use crate::{
 use anyhow::{Result, bail, ensure};
 use lantern_client::{Counted, Error, Fate, Received, Sent, UndecidedList, Wallet};
 use lantern_net::NetworkFolder;
-use lantern_protocol::{
-    Address, Digest, LaneBalance, Manifest, Network, decode, decode_chunk, history::Direction,
-};
+use lantern_protocol::{LaneBalance, Network, history::Direction};
 use serde_json::json;
-use std::{fs, path::Path, time::Duration};
+use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,7 +55,8 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         ));
     }
 
-    let mut opening = opening_balance(args.client.network_folder(), network, wallet.address());
+    let mut opening =
+        NetworkFolder::opening_balance(args.client.network_folder(), network, wallet.address());
     if opening.is_none()
         && let Some(history) = wallet.client().history()
     {
@@ -244,29 +243,6 @@ fn undecided_lines(network: &Network, list: &UndecidedList) -> String {
         );
     }
     text
-}
-
-/// What `account` held at genesis, if the network folder has the opening state. Wallets can do without it.
-pub fn opening_balance(folder: &Path, network: &Network, account: Address) -> Option<u64> {
-    let blob = |name: Digest| {
-        let bytes = fs::read(NetworkFolder::state(folder).join(name.to_string())).ok()?;
-        (Digest::of(&[&bytes]) == name).then_some(bytes)
-    };
-    let manifest: Manifest = decode(&blob(network.genesis().state.manifest)?).ok()?;
-
-    // Accounts are in order of address, so a binary search reads only a few chunks.
-    let mut candidates = &manifest[..];
-    while !candidates.is_empty() {
-        let middle = candidates.len() / 2;
-        let chunk = decode_chunk(&blob(candidates[middle])?).ok()?;
-        match chunk.binary_search_by_key(&account, |entry| entry.address) {
-            Ok(index) => return Some(chunk[index].balance),
-            Err(0) => candidates = &candidates[..middle],
-            Err(index) if index == chunk.len() => candidates = &candidates[middle + 1..],
-            Err(_) => break,
-        }
-    }
-    Some(0)
 }
 
 async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {

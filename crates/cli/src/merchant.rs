@@ -4,7 +4,6 @@ mod past;
 
 use crate::{
     files::cannot_write,
-    history::opening_balance,
     options::{FolderOptions, unlock, with_tokens},
     output::Output,
 };
@@ -345,6 +344,12 @@ impl Init {
             "a service has left a send log for this account, so leave out --first-service"
         );
 
+        // Customers have their deposit references already, so whatever came since the genesis may be a deposit.
+        if network.genesis().is_founded_again() && !self.first_service {
+            config.opening_balance = config.balance_at_genesis(&network)?;
+            return Ok(());
+        }
+
         let (account, patience) = (config.account, Duration::from_secs(self.timeout.into()));
         let client = Client::new(network, &peers.gateways)?.with_indexers(&peers.indexers)?;
         let client = client.with_timeout(patience);
@@ -358,7 +363,8 @@ impl Init {
         if self.first_service {
             config.opened_at = (past.credited > 0).then_some(opened_at.as_millis() as u64);
         } else if has_log || may_have_paid_out(&client, account, past.next).await? {
-            let at_genesis = opening_balance(&config.network, client.network(), account);
+            let at_genesis =
+                NetworkFolder::opening_balance(&config.network, client.network(), account);
             config.opening_balance = at_genesis.unwrap_or(0).into();
             eprintln!(
                 "A service seems to have run on this account, so new books will learn all that it ever received and sent.\n\
@@ -409,6 +415,7 @@ impl Init {
         config.check_is_chosen(&network, holds_key)?;
 
         self.set_opening(&mut config, &resolved).await?;
+        config.opening_network = network.genesis().is_founded_again().then(|| network.id());
         config.opening_at_init = Some(Credited(config.opening_balance));
         config.init_at = Some(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
         // A figure that is given by hand could hide payments of the invoices in a log.

@@ -58,6 +58,20 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         *payment = Payment { key, ..*payment }.stamped(wallet.address());
     }
 
+    let mut file = payments;
+    let paid = wallet.paid_before_founding(&file, args.repeat.paid_before());
+    let paid = paid.await.map_err(advise)?;
+    let (rows, payments): (Vec<_>, Vec<_>) = (file.iter().enumerate())
+        .filter(|(index, _)| !paid.contains(index))
+        .map(|(index, payment)| (index as u64 + 1, payment.clone()))
+        .unzip();
+    if !paid.is_empty() {
+        tracing::warn!(
+            "{} rows are left out, since you have said that they were paid before the network was founded again",
+            paid.len()
+        );
+    }
+
     warn_of_others(&wallet, &payments).await?;
     let wallet = wallet.since(began, payments.len());
     let review = async |wallet| args.repeat.review(wallet, &payments).await;
@@ -68,9 +82,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         review.map_err(|error| error.downcast().map_or_else(|other| other, advise))?;
 
     if review.unsigned > 0 {
-        wallet.check_payout(id, &payments).await?;
+        wallet.check_payout(id, &file).await?;
         if !args.repeat.not_paid_before {
-            wallet.check_paid_apart(&payments).await?;
+            paid.iter().for_each(|index| file[*index].key = None);
+            wallet.check_paid_apart(&file).await?;
         }
         let summary = summary(&network, &payments, review.unsigned);
         if args.yes || !can_ask(out) {
@@ -94,7 +109,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         .await
         .map_err(|error| advise(error.after_signing(has_staked.into())))?;
     drop(bar);
-    report(&network, &sent, sent.len() - new, out)
+    report(&network, &sent, &rows, sent.len() - new, out)
 }
 
 fn read(file: &Path, options: &TableOptions, wallet: &Wallet, out: Output) -> Result<Vec<Payment>> {
@@ -154,10 +169,12 @@ async fn rehearse(wallet: &Wallet, payments: &[Payment], out: Output) -> Result<
 fn advise(error: Error) -> anyhow::Error {
     let advice = match error.reason() {
         Error::KeyReused(_) => "a row that was already signed has changed; put it back as it was",
-        Error::UnknownTransfers(_)
-        | Error::LooksPaid { .. }
-        | Error::Ambiguous { .. }
-        | Error::PaidApart(_) => "the payout needs your word",
+        reason
+            if reason.code() == "unsure"
+                && !matches!(reason, Error::MayBeHeld(_) | Error::MayBeShared(_)) =>
+        {
+            "the payout needs your word"
+        }
         _ => {
             "the payout has stopped; run the same command with the same wallet, and nobody will be paid twice"
         }
@@ -165,10 +182,17 @@ fn advise(error: Error) -> anyhow::Error {
     anyhow::Error::new(error).context(advice)
 }
 
-fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Result<()> {
+/// `rows` has the place in the file of each of `sent`.
+fn report(
+    network: &Network,
+    sent: &[Sent],
+    rows: &[u64],
+    already: usize,
+    out: Output,
+) -> Result<()> {
     // A call-off frees a row's key, so the next run pays that row. One that another wallet beat keeps its key.
     let (mut cancelled, mut beaten, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
-    for (sent, row) in sent.iter().zip(1u64..) {
+    for (sent, row) in sent.iter().zip(rows) {
         match (sent.fate, &sent.key) {
             (Fate::Beaten, None) => cancelled.push(row),
             (Fate::Beaten, Some(_)) => beaten.push(row),

@@ -21,7 +21,7 @@ use serde_json::json;
 use stakes::Spool;
 use std::{
     fs::File,
-    io::{BufReader, BufWriter, Write as _},
+    io::{BufReader, BufWriter, Seek as _, Write as _},
     os::unix::fs::PermissionsExt as _,
     path::{Path, PathBuf},
 };
@@ -260,12 +260,14 @@ fn verify(args: &Verify, out: Output) -> Result<()> {
 
 /// The proof at `path`, and apart from that the sum of its accounts' stakes.
 fn read(network: &Network, path: &Path, out: Output) -> Result<(Reserves, u128)> {
-    let file = File::open(path).with_context(|| cannot_read(path))?;
-    let bar = out.progress("verifying", file.metadata()?.len());
+    let mut file = &File::open(path).with_context(|| cannot_read(path))?;
+    let bar = out.progress("verifying", 2 * file.metadata()?.len());
     let (name, path) = (&network.genesis().name, path.display());
     let mut reserves = Reserves::verify(network, BufReader::new(bar.wrap_read(file)))
         .with_context(|| format!("{path} proves nothing on {name:?}"))?;
-    let staked = stakes::take(&mut reserves);
+    file.rewind()
+        .with_context(|| format!("{path} must be a file, and not a pipe"))?;
+    let staked = stakes::take(&mut reserves, network, BufReader::new(bar.wrap_read(file)))?;
     Ok((reserves, staked))
 }
 

@@ -1,11 +1,11 @@
-//! What wallets, keyrings and shops do on a network that was founded again.
+//! What wallets and keyrings do on a network that was founded again.
 
 mod harness;
+#[path = "founded_again/shops.rs"]
+mod shops;
 
-use harness::{Net, PATIENCE, Process, eventually, shop::Shop};
-use lantern_client::{Deposit, Error, KeyFile, Keyring, Payment, Phrase, Screened};
-use rustix::process::Signal;
-use serde_json::{Value, json};
+use harness::{Net, PATIENCE};
+use lantern_client::{Deposit, Error, KeyFile, Keyring, Payment, Phrase, Screened, Wallet};
 use std::fs;
 use tokio::time::timeout;
 
@@ -21,7 +21,7 @@ fn no_id_is_paid_again_without_its_payers_word() {
     ];
     repeats.iter().for_each(|it| _ = net.run(it).ok());
 
-    let net = net.founded_again();
+    let net = net.founded_again_as_it_is(&[]);
     let before = net.balance(bob);
     for command in &repeats {
         assert_eq!(net.run(command).fails("founded again")["code"], "unsure");
@@ -135,199 +135,6 @@ async fn a_keyring_keeps_its_holds_and_its_ids_and_names_each_deposit_once() {
     assert_eq!(refusal.code(), "unsure");
 }
 
-/// Starts Bob's shop, on new books.
-fn shop(net: &Net) -> Shop {
-    for file in fs::read_dir(net.path("")).unwrap().map(Result::unwrap) {
-        if file.file_name().to_string_lossy().starts_with("merchant.") {
-            fs::remove_file(file.path()).unwrap();
-        }
-    }
-    Shop::start(net, "")
-}
-
-/// Z6006.
-#[test]
-fn a_shop_gives_no_new_payment_an_old_ones_id() {
-    let first_id = |net: &Net, amount| {
-        let (shop, mut id) = (shop(net), Value::Null);
-        net.run(&format!("pay {} {amount}", net.address("bob")))
-            .ok();
-        eventually("the shop has the payment", || {
-            let listed = serde_json::from_str::<Value>(&shop.get("/v1/payments").1);
-            id = listed.unwrap_or_default()[0]["id"].clone();
-            id.is_string()
-        });
-        let id = id.as_str().unwrap().to_owned();
-        assert_eq!(shop.get(&format!("/v1/payments/{id}/receipt")).0, 200);
-        assert!(shop.get(&format!("/v1/payments?q={id}")).1.contains(&id));
-        id
-    };
-    let net = Net::start("");
-    let old = first_id(&net, 5);
-    assert_eq!(old, format!("{}-0", net.address("alice")));
-    assert_ne!(first_id(&net.founded_again(), 700), old);
-}
-
-/// Asks for a withdrawal of `amount` to Alice, and returns the status that it comes to, or the code of its refusal.
-fn withdraw(net: &Net, shop: &Shop, key: &str, amount: u64) -> String {
-    let headers = format!("{}\r\nIdempotency-Key: {key}", shop.config.api_key);
-    let body = json!({ "recipient": net.address("alice"), "amount": amount.to_string() });
-    let mut outcome = String::new();
-    eventually("the payout is decided", || {
-        let (status, text) = shop.call(&headers, "POST /v1/payouts", &body.to_string());
-        let answer: Value = serde_json::from_str(&text).unwrap_or_default();
-        let field = if status == 200 { "status" } else { "code" };
-        outcome = answer[field].as_str().unwrap_or_default().into();
-        (400..500).contains(&status) || ["confirmed", "awaiting_funds"].contains(&&*outcome)
-    });
-    outcome
-}
-
-/// Stops `shop`, and starts it with `more` after its first settings.
-fn restarted(net: &Net, shop: Shop, more: &str) -> Shop {
-    drop(shop);
-    let path = net.path("merchant.toml");
-    let settings = fs::read_to_string(&path).unwrap();
-    let first = settings.split("\n#more\n").next().unwrap();
-    fs::write(path, format!("{first}\n#more\n{more}")).unwrap();
-    Shop::serve(net)
-}
-
-/// Founds the network again, and puts the shop's books in `old.db`.
-fn founded_again_beside(net: Net, shop: Shop) -> Net {
-    drop(shop);
-    for end in ["db", "db-wal"] {
-        _ = fs::rename(
-            net.path(&format!("merchant.{end}")),
-            net.path(&format!("old.{end}")),
-        );
-    }
-    net.founded_again()
-}
-
-/// Z7121.
-#[test]
-fn a_shop_pays_no_old_key_again() {
-    let net = Net::start("");
-    let old = shop(&net);
-    assert_eq!(withdraw(&net, &old, "one", 5), "confirmed");
-    let payouts: Value = serde_json::from_str(&old.get("/v1/payouts?kind=withdrawal").1).unwrap();
-    let net = founded_again_beside(net, old);
-    let before = net.balance(net.address("alice"));
-
-    let mut new = shop(&net);
-    for key in ["one", "two"] {
-        assert_eq!(withdraw(&net, &new, key, 5), "may_be_paid");
-    }
-    new = restarted(&net, new, "[former]\nbooks = ['old.db']");
-    assert_eq!(withdraw(&net, &new, "one", 5), "may_be_paid");
-    assert_eq!(withdraw(&net, &new, "two", 7), "confirmed");
-    assert_eq!(net.balance(net.address("alice")), before + 7);
-    let (_, answer) = new.get(&format!(
-        "/v1/payouts/{}",
-        payouts[0]["id"].as_str().unwrap()
-    ));
-    assert!(answer.contains("may_be_paid"), "{answer}");
-
-    drop(new);
-    let settings = fs::read_to_string(net.path("merchant.toml")).unwrap();
-    for (wrong, why) in [
-        ("merchant.db", "founded again"),
-        ("absent.db", "no such file"),
-    ] {
-        fs::write(net.path("merchant.toml"), settings.replace("old.db", wrong)).unwrap();
-        net.run("merchant").fails(why);
-    }
-}
-
-/// Pays a key, ends the shop with `signal`, renames only `merchant.db`, and founds the network again.
-fn founded_again_without_the_wal(signal: Signal) -> Net {
-    let net = Net::start("");
-    // So that the file is not empty.
-    shop(&net).stop(Signal::TERM);
-    let old = Shop::serve(&net);
-    assert_eq!(withdraw(&net, &old, "one", 5), "confirmed");
-    old.stop(signal);
-    fs::rename(net.path("merchant.db"), net.path("old.db")).unwrap();
-    net.founded_again()
-}
-
-fn assert_old_key_is_known(net: &Net) {
-    let new = restarted(net, shop(net), "[former]\nbooks = ['old.db']");
-    assert_eq!(withdraw(net, &new, "one", 5), "may_be_paid");
-    assert_eq!(withdraw(net, &new, "two", 7), "confirmed");
-}
-
-/// Z7515.
-#[test]
-fn a_shop_that_is_stopped_leaves_its_books_in_one_file() {
-    assert_old_key_is_known(&founded_again_without_the_wal(Signal::TERM));
-}
-
-/// This much of Z7515 is open. The new shop has a folder with no `-wal`.
-#[test]
-#[should_panic(expected = r#"left: "confirmed""#)]
-fn a_killed_shops_books_are_not_taken_without_their_wal() {
-    assert_old_key_is_known(&founded_again_without_the_wal(Signal::KILL));
-}
-
-/// Z7515.
-#[test]
-fn no_new_books_are_begun_over_the_wal_of_the_old() {
-    let net = founded_again_without_the_wal(Signal::KILL);
-    fs::rename(net.path("merchant.db-wal"), net.path("aside")).unwrap();
-    drop(shop(&net));
-    fs::remove_file(net.path("merchant.db")).unwrap();
-    fs::rename(net.path("aside"), net.path("merchant.db-wal")).unwrap();
-
-    let log = net.path("refusal.log");
-    let mut command = net.command("merchant");
-    let mut new = Process::spawn(command.stderr(fs::File::create(&log).unwrap()));
-    eventually("it has ended, or begun new books", || {
-        new.try_wait().unwrap().is_some() || net.path("merchant.db").exists()
-    });
-    assert!(!net.path("merchant.db").exists(), "it began new books");
-    assert!(fs::read_to_string(log).unwrap().contains("merchant.db-wal"));
-
-    fs::rename(net.path("merchant.db-wal"), net.path("old.db-wal")).unwrap();
-    assert_old_key_is_known(&net);
-}
-
-/// Z7121. The screen never answers.
-#[test]
-fn a_shop_spends_nothing_that_its_old_books_withheld() {
-    let net = Net::start("");
-    let screen = format!(
-        "[screen]\nurl = 'http://{}'\nsecret = 'whsec_{}'",
-        harness::reserve_address(),
-        "A".repeat(32)
-    );
-    let old = restarted(&net, shop(&net), &screen);
-    let mut link = Value::Null;
-    eventually("it gives a link", || {
-        let customer = r#"{"customer": "alice"}"#;
-        let (_, text) = old.call(&old.config.api_key, "POST /v1/deposit-links", customer);
-        link = serde_json::from_str::<Value>(&text).unwrap_or_default()["id"].clone();
-        link.is_string()
-    });
-    let (bob, link) = (net.address("bob"), link.as_str().unwrap());
-    net.run(&format!("pay {bob} 900 --reference {link}")).ok();
-    eventually("it waits", || old.get("/v1/payments").1.contains("waiting"));
-    let net = founded_again_beside(net, old);
-
-    let former = "[former]\nbooks = ['old.db']";
-    let mut new = restarted(&net, shop(&net), former);
-    let free = net.balance(bob) - 90_000;
-    assert_eq!(withdraw(&net, &new, "more", free + 1), "awaiting_funds");
-    assert_eq!(withdraw(&net, &new, "less", 500), "confirmed");
-
-    let freed = format!("{former}\nfreed = ['{}-0']", net.address("alice"));
-    new = restarted(&net, new, &freed);
-    eventually("the hold has ended", || {
-        withdraw(&net, &new, "more", free + 1) == "confirmed"
-    });
-}
-
 /// Z7121. The folder `copy` has paid on the old network too, and `restored` has not.
 #[test]
 fn a_folder_that_may_not_know_every_old_id_needs_its_owners_word() {
@@ -399,12 +206,13 @@ fn a_doubt_outlasts_a_second_founding() {
     net.run(&format!("pay {bob} 5 --id rent")).ok();
     net.run(&bobs("first")).ok();
 
-    let net = net.founded_again();
+    let net = net.founded_again_as_it_is(&[]);
+    net.run(&bobs("early")).ok();
     restore_alice(&net, "restored");
     net.run(&format!("pay {bob} 0.01 --wallet restored")).ok();
     net.run(&bobs("second")).ok();
 
-    let net = net.founded_again();
+    let net = net.founded_again_as_it_is(&[]);
     net.run(&format!("pay {bob} 5 --id rent --wallet restored"))
         .fails("founded again");
     net.run(&bobs("third")).ok();
@@ -417,13 +225,13 @@ async fn a_wallets_outbox_does_not_speak_for_the_keyring_in_its_folder() {
     let (account, recipient) = (phrase.key(0).unwrap().address(), net.address("alice"));
     KeyFile::create(&net.path("keyring"), &phrase, 0, None).unwrap();
     let pay_as_wallet = |net: &Net, id: &str| {
-        net.run(&format!("pay {account} 9")).ok();
         net.run(&format!("pay {recipient} 1 --id {id} --wallet keyring"))
             .ok();
     };
+    net.run(&format!("pay {account} 9")).ok();
     pay_as_wallet(&net, "first");
 
-    let net = net.founded_again();
+    let net = net.founded_again_as_it_is(&[account]);
     pay_as_wallet(&net, "second");
     let rent = Payment {
         recipient,
@@ -435,10 +243,8 @@ async fn a_wallets_outbox_does_not_speak_for_the_keyring_in_its_folder() {
     assert!(matches!(refusal, Error::PastUnknown(_)), "{refusal}");
 }
 
-/// What is left of Z7121.
-#[test]
-#[should_panic(expected = "a stale folder looks whole")]
-fn a_stale_folder_pays_no_old_id_again() {
+/// Has a twin pay an id, and Bob pay Alice `refill`. The first folder must not pay that id after founding again.
+fn check_stale_folder(refill: u8) {
     let net = Net::start("");
     let pay = format!("pay {} 5 --id", net.address("bob"));
     net.run(&format!("{pay} first")).ok();
@@ -447,10 +253,177 @@ fn a_stale_folder_pays_no_old_id_again() {
     fs::copy(key, net.path("twin/key.json")).unwrap();
     net.run(&format!("{pay} rent --wallet twin --not-paid-before"))
         .ok();
+    let refill = format!(
+        "pay {} {refill} --wallet localnet/wallets/bob",
+        net.address("alice")
+    );
+    net.run(&refill).ok();
 
-    let net = net.founded_again();
+    let net = net.founded_again_as_it_is(&[]);
     let before = net.balance(net.address("bob"));
     net.run(&format!("{pay} rent"));
     let after = net.balance(net.address("bob"));
     assert_eq!(after, before, "a stale folder looks whole");
+}
+
+/// Z7121.
+#[test]
+fn a_stale_folder_pays_no_old_id_again() {
+    check_stale_folder(7);
+}
+
+/// What is left of Z7121.
+#[test]
+#[should_panic(expected = "a stale folder looks whole")]
+fn a_stale_folder_that_adds_up_pays_no_old_id_again() {
+    check_stale_folder(5);
+}
+
+/// Z7640.
+#[test]
+fn no_order_is_paid_again_under_another_name() {
+    let net = Net::start("");
+    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    let order = |number: u8| format!("{bob} 1 --reference {number:032}");
+    let draft = |net: &Net, number| {
+        net.run(&format!(
+            "draft {} --from {alice} --out draft{number}",
+            order(number)
+        ))
+        .ok();
+        net.run(&format!("sign draft{number} --out signed{number} --yes"))
+    };
+    draft(&net, 1).ok();
+    net.run("finish signed1").ok();
+    net.run(&format!("pay {} --id first", order(2))).ok();
+    net.run(&format!("pay {}", order(3))).ok();
+
+    let net = net.founded_again_as_it_is(&[]);
+    let before = net.balance(bob);
+    fs::write(
+        net.path("bills.csv"),
+        format!("address,amount,reference\n{bob},1,{:032}\n", 3),
+    )
+    .unwrap();
+    for command in [
+        format!("pay {}", order(1)),
+        format!("pay {}", order(2)),
+        format!("pay {} --id other", order(3)),
+        "payout bills.csv --id bills".into(),
+    ] {
+        net.run(&command)
+            .fails("before the network was founded again");
+    }
+    // As on one network, two ids are two payments.
+    net.run(&format!("pay {} --id second", order(2))).ok();
+    assert_eq!(net.balance(bob), before + 100);
+
+    let word = format!("localnet/wallets/alice/only-new-ids-{}", net.network().id());
+    fs::write(net.path(&word), "").unwrap();
+    draft(&net, 3).fails("before the network was founded again");
+}
+
+/// Z7710.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_wallet_is_unsure_of_a_reference_with_no_id() {
+    let net = Net::start("").founded_again();
+    restore_alice(&net, "restored");
+    let wallet = Wallet::open(&net.path("restored"), net.client()).unwrap();
+    let order = Payment {
+        recipient: net.address("bob"),
+        amount: 5,
+        reference: "ab".repeat(16).parse().unwrap(),
+        key: None,
+    };
+    assert!(matches!(
+        wallet.pay(order).await,
+        Err(Error::PastUnknown(_))
+    ));
+}
+
+/// Z7646.
+#[test]
+fn a_payout_goes_on_with_its_payers_word_for_each_old_row() {
+    let net = Net::start("--reserve 1");
+    let bob = net.address("bob");
+    let write = |net: &Net, amounts: &[u8]| {
+        let rows = String::from_iter(amounts.iter().map(|it| format!("{bob},{it}\n")));
+        fs::write(net.path("wages.csv"), rows).unwrap();
+    };
+    let payout = |net: &Net, word: &str| net.run(&format!("payout wages.csv --id may{word}"));
+    write(&net, &[1, 2]);
+    payout(&net, "").ok();
+
+    let net = net.founded_again_as_it_is(&[]);
+    let before = net.balance(bob);
+    write(&net, &[8, 2, 4]);
+    payout(&net, " --paid-before").fails("has changed");
+    write(&net, &[1, 2, 4]);
+    payout(&net, "").fails("needs your word");
+    payout(&net, " --paid-before=90-99").fails("signed 2 of these");
+    payout(&net, " --paid-before=0").fails("signed 1 of these");
+    assert_eq!(net.balance(bob), before);
+    payout(&net, " --paid-before").ok();
+    for word in ["", " --not-paid-before"] {
+        assert_eq!(payout(&net, word).ok()["signed_before"], 1);
+    }
+    assert_eq!(net.balance(bob), before + 400);
+
+    net.run("stake --depth 32 --yes --wallet localnet/wallets/bob")
+        .ok();
+}
+
+/// Z7645. One folder is restored, and the other is not opened between two foundings.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyring_with_no_inbox_of_the_last_network_spends_no_opening_balance() {
+    let (net, phrase) = (Net::start("--indexer"), Phrase::generate());
+    let (account, recipient) = (phrase.key(0).unwrap().address(), net.address("alice"));
+    let ring = keyring(&net, &phrase).await;
+    net.run(&format!("pay {account} 5 --wallet localnet/wallets/bob"))
+        .ok();
+    net.run(&format!("pay {account} 1")).ok();
+    let pay = async |ring: &Keyring, id: &str, amount| {
+        let payment = Payment {
+            recipient,
+            amount,
+            key: Some(id.into()),
+            ..Payment::default()
+        };
+        ring.not_paid_before().pay(0, payment).await.map(drop)
+    };
+    pay(&ring, "all", 500).await.unwrap_err();
+    ring.close().await;
+
+    let net = net.founded_again_as_it_is(&[account]);
+    fs::rename(net.path("keyring"), net.path("kept")).unwrap();
+    let restored = keyring(&net, &phrase).await;
+    let refusal = pay(&restored, "refused", 500).await.unwrap_err();
+    assert_eq!(refusal.code(), "unsure", "{refusal}");
+    net.run(&format!("pay {account} 2")).ok();
+    pay(&restored, "new money", 150).await.unwrap();
+    restored.close().await;
+
+    // The old files may come late.
+    for file in fs::read_dir(net.path("kept")).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("keyring-") {
+            fs::copy(file.path(), net.path("keyring").join(file.file_name())).unwrap();
+        }
+    }
+    let restored = keyring(&net, &phrase).await;
+    pay(&restored, "old money", 80).await.unwrap();
+    assert_eq!(restored.held().await.unwrap().len(), 1);
+    restored.close().await;
+
+    let net = net.founded_again_as_it_is(&[account]);
+    fs::remove_dir_all(net.path("keyring")).unwrap();
+    fs::rename(net.path("kept"), net.path("keyring")).unwrap();
+    let kept = keyring(&net, &phrase).await;
+    assert_eq!(pay(&kept, "fee", 1).await.unwrap_err().code(), "unsure");
+    let word = format!("keyring/openings-passed-{}", net.network().id());
+    fs::write(net.path(&word), "").unwrap();
+    pay(&kept, "fee", 1).await.unwrap();
+    assert_eq!(
+        pay(&kept, "refused", 500).await.unwrap_err().code(),
+        "insufficient_funds"
+    );
 }

@@ -153,6 +153,11 @@ fn a_proof_of_reserves_shows_the_stakes_of_all_lanes_apart_and_names_its_lists_u
     assert_eq!(proved["total"], (100_000 - staked).to_string());
     assert_eq!(proved["elsewhere"], (supply - 100_000).to_string());
 
+    // Z7648. Release 0.3.0 counts all that a proof lists.
+    let proof = fs::File::open(net.path("proof")).unwrap();
+    let listed = lantern_client::Reserves::verify(net.network(), proof).unwrap();
+    assert_eq!(listed.accounts, [(alice, None)]);
+
     for n in 0..4 {
         let operator = format!("--name op{n} --endpoint host{n}:7400 --key {n}.key --out {n}.json");
         net.run(&format!("genesis describe --network-name again {operator}"))

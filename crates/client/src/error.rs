@@ -129,6 +129,12 @@ pub enum Error {
     )]
     PastUnknown(PathBuf),
     #[error(
+        "the network was founded again, and this payment needs the account's opening balance, which may have deposits that \
+         screening refused or never saw. Nothing was signed. Put the whole keyring files of the last network in this folder, and \
+         open it again. Or, if all that `held` does not list may be spent, create an empty file {0}"
+    )]
+    HoldsUnknown(PathBuf),
+    #[error(
         "this folder signed {count} of these payments, from {first:?} to {last:?}, before the network was founded again. \
          The opening balances have each of those whose receipt was gathered. Nothing new was signed"
     )]
@@ -387,6 +393,7 @@ impl Error {
             | Self::MayBeHeld(_)
             | Self::MayBeShared(_)
             | Self::PastUnknown(_)
+            | Self::HoldsUnknown(_)
             | Self::PaidApart(_)
             | Self::MayBeRetyped(_)
             | Self::MayBeRenamed(_)

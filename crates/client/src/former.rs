@@ -2,34 +2,61 @@
 //!
 //! The new opening balances have the old payments in them, but the new ledger has no trace of those. So only the old outbox
 //! knows their ids. It cannot know which payments the founding undid, so the answer is "unsure", and never "paid".
+//! An old row is held to [the same rule](Asked::likeness) as one of today's, so an order is found by its contents too.
 //! A signer that has no old outbox, or whose folder shows another copy of the key, is unsure of every id until its owner gives their word.
 
 use crate::{
-    Error,
-    wallet::{begun_payout, folded},
+    Error, Payment, Rows, Wallet,
+    column::column,
+    wallet::{Tally, begun_payout, folded},
 };
-use lantern_protocol::{Digest, Network};
-use rusqlite::{Connection, OpenFlags};
+use lantern_protocol::{Digest, Network, SignedTransfer, Transfer, encode};
+use lantern_wallet_rules::{Asked, Earlier, Likeness, contents, names_nothing, order_key};
+use rusqlite::{
+    Connection, OpenFlags, OptionalExtension as _, Row, Transaction, TransactionBehavior, params,
+    types::ValueRef,
+};
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     fs, io,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
-/// Each column of keys that any version of a wallet's or a keyring's outbox has.
-const KEYS: [(&str, &str); 3] = [("sent", "key"), ("sent", "winner_key"), ("orders", "key")];
+/// Each column of keys that any version of a wallet's or a keyring's outbox has, with its table and what that has of the transfer.
+const KEYS: [[&str; 3]; 3] = [
+    ["key", "sent", "signed"],
+    ["winner_key", "sent", "NULL"],
+    ["key", "orders", "NULL"],
+];
 
-/// How the name of a wallet's outbox begins and ends, and a keyring's. With each, what gives every row's account and sequence,
-/// in order, and whether that folder signed what took the slot.
-const OUTBOXES: [([&str; 2], &str); 2] = [
-    (
-        ["outbox-", ".sqlite"],
-        "SELECT 0, sequence, NOT signed_elsewhere AND fate != 'beaten' FROM sent ORDER BY 2",
-    ),
-    (
-        ["keyring-", "-outbox.sqlite"],
-        "SELECT account, sequence, reference ISNULL FROM sent ORDER BY 1, 2",
-    ),
+/// What an old outbox is given. `taken` has the rows that their owner has said were paid, each with the key that it stands for.
+const ADDED: &str = "
+    CREATE INDEX IF NOT EXISTS former_contents ON sent (substr(signed, 41, 56));
+    CREATE TABLE IF NOT EXISTS taken (key TEXT PRIMARY KEY, transfer BLOB NOT NULL UNIQUE);";
+
+/// A kind of outbox.
+struct Outbox {
+    /// How its name begins and ends.
+    name: [&'static str; 2],
+    /// Gives every row's account and sequence, in order, and whether that folder signed what took the slot.
+    slots: &'static str,
+    /// Gives the fields of each row as an [`Earlier`].
+    rows: &'static str,
+}
+
+/// A wallet's, and a keyring's.
+const OUTBOXES: [Outbox; 2] = [
+    Outbox {
+        name: ["outbox-", ".sqlite"],
+        slots: "SELECT 0, sequence, NOT signed_elsewhere AND fate != 'beaten' FROM sent ORDER BY 2",
+        rows: "SELECT signed, key, NOT signed_elsewhere, fate IN ('beaten', 'void') FROM sent",
+    },
+    Outbox {
+        name: ["keyring-", "-outbox.sqlite"],
+        slots: "SELECT account, sequence, reference ISNULL FROM sent ORDER BY 1, 2",
+        rows: "SELECT signed, key, reference ISNULL, FALSE FROM sent",
+    },
 ];
 
 /// The files in `folder` whose names have another network's id between `start` and `end`.
@@ -49,7 +76,7 @@ pub fn files(
     Ok(paths.into_iter().filter_map(of_another).collect())
 }
 
-/// Opens one of those. It may be written only to recover from a crash.
+/// Opens one of those. Nothing that it has is ever changed.
 pub fn open(path: &Path) -> rusqlite::Result<Connection> {
     Connection::open_with_flags(path, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)
 }
@@ -63,47 +90,136 @@ pub enum Chooser {
     Person,
 }
 
-/// Fails if `network` was founded again, and `folder` has signed any of `keys` on another.
-pub async fn check_unpaid<'a>(
+/// Fails if `network` was founded again, and `folder` has signed any of `asked` on another.
+pub fn check_unpaid(
     folder: &Path,
     network: &Network,
-    keys: impl Iterator<Item = &'a String>,
+    asked: &[Asked<'_>],
     chooser: Chooser,
 ) -> Result<(), Error> {
-    if !network.genesis().is_founded_again() {
-        return Ok(());
+    let mut is_signed = vec![false; asked.len()];
+    each_signed(folder, network, asked, chooser, |_, index, _| {
+        is_signed[index] = true;
+        Ok(())
+    })?;
+    let signed = Vec::from_iter(asked.iter().zip(is_signed).filter(|it| it.1));
+    let name =
+        |it: &Asked<'_>| (it.key.map(Into::into).or(order_key(it.contents()))).unwrap_or_default();
+    match signed.first().zip(signed.last()) {
+        None => Ok(()),
+        Some(((first, _), (last, _))) => Err(Error::SignedBeforeFounding {
+            count: signed.len(),
+            first: name(first),
+            last: name(last),
+        }),
     }
-    let (folder, network, keys) = (
-        folder.to_owned(),
-        network.clone(),
-        Vec::from_iter(keys.cloned()),
-    );
-    let check = move || {
-        let mut is_signed = vec![false; keys.len()];
-        let is_typed =
-            chooser == Chooser::Person || keys.iter().any(|it| begun_payout(it).is_some());
-        for (name, _) in OUTBOXES {
-            for (_, path) in files(&folder, &network, name)? {
-                mark_signed(&open(&path)?, &keys, is_typed, &mut is_signed)?;
-            }
-        }
-        let signed = Vec::from_iter(keys.into_iter().zip(is_signed).filter(|it| it.1));
-        match signed.first().zip(signed.last()) {
-            None => Ok(()),
-            Some(((first, _), (last, _))) => Err(Error::SignedBeforeFounding {
-                count: signed.len(),
-                first: first.clone(),
-                last: last.clone(),
-            }),
-        }
+}
+
+/// As [`check_unpaid`], where it holds up no other task.
+pub async fn check_unpaid_apart<'a>(
+    folder: &Path,
+    network: &Network,
+    asked: impl IntoIterator<Item = Asked<'a>>,
+    chooser: Chooser,
+) -> Result<(), Error> {
+    apart(folder, network, asked, move |folder, network, asked| {
+        check_unpaid(folder, network, asked, chooser)
+    })
+    .await
+}
+
+/// Runs `work` on a thread of its own, if `network` was founded again.
+async fn apart<'a, T: Default + Send + 'static>(
+    folder: &Path,
+    network: &Network,
+    asked: impl IntoIterator<Item = Asked<'a>>,
+    work: impl FnOnce(&Path, &Network, &[Asked<'_>]) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    if !network.genesis().is_founded_again() {
+        return Ok(T::default());
+    }
+    let (folder, network, mut owned) = (folder.to_owned(), network.clone(), Vec::new());
+    for it in asked {
+        owned.push((it.transfer, it.key.map(String::from), it.is_rest));
+    }
+    let work = move || {
+        let asked = owned.iter().map(|&(transfer, ref key, is_rest)| Asked {
+            transfer,
+            key: key.as_deref(),
+            is_rest,
+        });
+        work(&folder, &network, &Vec::from_iter(asked))
     };
-    (tokio::task::spawn_blocking(check).await).expect("a query does not panic")
+    (tokio::task::spawn_blocking(work).await).expect("a query does not panic")
+}
+
+impl Wallet {
+    /// As [`check_knows_past`]. Until that has passed, this reads the account.
+    pub(crate) async fn check_knows_past(&self) -> Result<(), Error> {
+        let (folder, network) = (self.folder(), self.client().network());
+        if !network.genesis().is_founded_again()
+            || Signer::Wallet(0).knows_past(folder, &network.id())
+        {
+            return Ok(());
+        }
+        let credited = self.client().read(self.address()).await?.counters.credited;
+        check_knows_past_apart(folder, network, Signer::Wallet(credited)).await
+    }
+
+    /// The indexes of those of `payments` that this folder signed before the network was founded again, and that its owner has
+    /// said were paid. Leave those out. `paid` adds, for good, the word for those that had these sequences then.
+    pub async fn paid_before_founding(
+        &self,
+        payments: &[Payment],
+        paid: Option<RangeInclusive<u64>>,
+    ) -> Result<BTreeSet<usize>, Error> {
+        let asked = payments.iter().map(|it| Asked {
+            transfer: it.transfer(self.address(), 0),
+            key: it.key.as_deref(),
+            is_rest: false,
+        });
+        let work = move |folder: &Path, network: &Network, asked: &[Asked<'_>]| {
+            let mut taken = BTreeSet::new();
+            each_signed(
+                folder,
+                network,
+                asked,
+                Chooser::Program,
+                |db, index, old| {
+                    let (Some(old), Some(key), new) =
+                        (old, asked[index].key, asked[index].transfer)
+                    else {
+                        return Ok(());
+                    };
+                    let has_word = paid.iter().any(|it| it.contains(&old.sequence));
+                    let row = params![key, encode(&old)];
+                    if has_word {
+                        db.prepare_cached("INSERT OR IGNORE INTO taken VALUES (?, ?)")?
+                            .execute(row)?;
+                    }
+                    if db
+                        .prepare_cached("SELECT 1 FROM taken WHERE key = ? AND transfer = ?")?
+                        .exists(row)?
+                    {
+                        if (old.recipient, old.amount) != (new.recipient, new.amount) {
+                            return Err(Error::KeyReused(key.into()));
+                        }
+                        taken.insert(index);
+                    }
+                    Ok(())
+                },
+            )?;
+            Ok(taken)
+        };
+        apart(self.folder(), self.client().network(), asked, work).await
+    }
 }
 
 /// What signs in a folder.
 #[derive(Clone, Copy)]
 pub enum Signer {
-    Wallet,
+    /// With what a quorum has shown its account credited.
+    Wallet(u128),
     Keyring,
     /// It never learns what took its slots, so no outbox speaks for it.
     Offline,
@@ -113,10 +229,38 @@ impl Signer {
     /// The name of the outbox that may know its past.
     fn outbox(self) -> Option<[&'static str; 2]> {
         match self {
-            Self::Wallet => Some(OUTBOXES[0].0),
-            Self::Keyring => Some(OUTBOXES[1].0),
+            Self::Wallet(_) => Some(OUTBOXES[0].name),
+            Self::Keyring => Some(OUTBOXES[1].name),
             Self::Offline => None,
         }
+    }
+
+    /// The file which says that an old outbox was found to know its past on `network`.
+    fn finding(self, folder: &Path, network: &Digest) -> Option<PathBuf> {
+        let [start, _] = self.outbox()?;
+        Some(folder.join(format!("{start}{network}.knows-past")))
+    }
+
+    fn knows_past(self, folder: &Path, network: &Digest) -> bool {
+        word(folder, network).exists()
+            || self.finding(folder, network).is_some_and(|it| it.exists())
+    }
+
+    /// Whether its outbox of the last network leaves just what the account opened with. A backup does not, nor a folder whose
+    /// twin has paid since, unless the account was paid as much.
+    fn adds_up(self, db: &Connection) -> rusqlite::Result<bool> {
+        let Self::Wallet(credited) = self else {
+            return Ok(true);
+        };
+        if !db.table_exists(None, "lanes")? {
+            return Ok(false);
+        }
+        let select = "SELECT rows, tally FROM lanes, account WHERE rows NOTNULL AND tally NOTNULL";
+        let left = |row: &Row<'_>| {
+            let (rows, tally): (Rows, Tally) = (column(row, 0)?, column(row, 1)?);
+            Ok(rows.top.credited.checked_sub(tally.debited))
+        };
+        Ok(db.query_row(select, [], left).optional()?.flatten() == Some(credited))
     }
 }
 
@@ -129,7 +273,8 @@ pub fn note_founding(folder: &Path, network: &Network) -> Result<(), Error> {
     }
 }
 
-fn founding_note(folder: &Path, network: &Digest) -> PathBuf {
+/// The file that [`note_founding`] makes.
+pub fn founding_note(folder: &Path, network: &Digest) -> PathBuf {
     folder.join(format!("founded-again-{network}"))
 }
 
@@ -148,27 +293,23 @@ pub fn check_knows_past(folder: &Path, network: &Network, signer: Signer) -> Res
     if !network.genesis().is_founded_again() {
         return Ok(());
     }
-    let own = signer.outbox();
-    let finding =
-        |id: &Digest| own.map(|[start, _]| folder.join(format!("{start}{id}.knows-past")));
-    let knows =
-        |id: &Digest| word(folder, id).exists() || finding(id).is_some_and(|it| it.exists());
-    if knows(&network.id()) {
+    if signer.knows_past(folder, &network.id()) {
         return Ok(());
     }
 
     let unknown = || Error::PastUnknown(word(folder, &network.id()));
     let mut is_known = false;
-    for (name, select) in OUTBOXES {
+    for Outbox { name, slots, .. } in OUTBOXES {
         let mut outboxes = files(folder, network, name)?;
         outboxes.retain(|(id, _)| network.genesis().follows(id));
         for (id, path) in outboxes {
-            let rows = own_rows(&open(&path)?, select)?.ok_or_else(unknown)?;
-            let knew = !founding_note(folder, &id).exists() || knows(&id);
-            is_known |= own == Some(name) && rows > 0 && knew;
+            let db = open(&path)?;
+            let rows = own_rows(&db, slots)?.ok_or_else(unknown)?;
+            let knew = !founding_note(folder, &id).exists() || signer.knows_past(folder, &id);
+            is_known |= signer.outbox() == Some(name) && rows > 0 && knew && signer.adds_up(&db)?;
         }
     }
-    let found = finding(&network.id()).filter(|_| is_known);
+    let found = signer.finding(folder, &network.id()).filter(|_| is_known);
     create(found.ok_or_else(unknown)?)
 }
 
@@ -178,12 +319,10 @@ pub async fn check_knows_past_apart(
     network: &Network,
     signer: Signer,
 ) -> Result<(), Error> {
-    if !network.genesis().is_founded_again() {
-        return Ok(());
-    }
-    let (folder, network) = (folder.to_owned(), network.clone());
-    let check = move || check_knows_past(&folder, &network, signer);
-    (tokio::task::spawn_blocking(check).await).expect("a query does not panic")
+    apart(folder, network, [], move |folder, network, _| {
+        check_knows_past(folder, network, signer)
+    })
+    .await
 }
 
 /// How many rows an outbox has, if it has signed every transfer up to its last, in one lane. `select` is from [`OUTBOXES`].
@@ -200,34 +339,121 @@ fn own_rows(db: &Connection, select: &str) -> rusqlite::Result<Option<usize>> {
     Ok(Some(count))
 }
 
-fn mark_signed(
-    db: &Connection,
-    keys: &[String],
-    is_typed: bool,
-    is_signed: &mut [bool],
-) -> rusqlite::Result<()> {
-    let db = db.unchecked_transaction()?;
-    for (table, column) in KEYS {
-        let mut columns = db.prepare("SELECT 1 FROM pragma_table_info(?) WHERE name = ?")?;
-        if !columns.exists([table, column])? {
-            continue;
-        }
-        if is_typed {
-            let places: HashMap<_, usize> = keys.iter().map(|it| folded(it)).zip(0..).collect();
-            let mut select = db.prepare(&format!(
-                "SELECT {column} FROM {table} WHERE {column} IS NOT NULL"
-            ))?;
-            for used in select.query_map([], |row| row.get::<_, String>(0))? {
-                if let Some(&place) = places.get(&folded(&used?)) {
-                    is_signed[place] = true;
-                }
-            }
-        } else {
-            let mut select = db.prepare(&format!("SELECT 1 FROM {table} WHERE {column} = ?"))?;
-            for (key, is_signed) in keys.iter().zip(&mut *is_signed) {
-                *is_signed |= select.exists([key])?;
+/// Shows `see` each old row that may be one of `asked`: its outbox, the payment's index, and its transfer, if it has that.
+fn each_signed(
+    folder: &Path,
+    network: &Network,
+    asked: &[Asked<'_>],
+    chooser: Chooser,
+    mut see: impl FnMut(&Connection, usize, Option<Transfer>) -> Result<(), Error>,
+) -> Result<(), Error> {
+    if !network.genesis().is_founded_again() {
+        return Ok(());
+    }
+    let keys = Vec::from_iter(
+        (0..)
+            .zip(asked)
+            .filter_map(|(index, it)| Some((index, it.key?))),
+    );
+    let is_typed = chooser == Chooser::Person || keys.iter().any(|it| begun_payout(it.1).is_some());
+    for Outbox { name, rows, .. } in OUTBOXES {
+        for (_, path) in files(folder, network, name)? {
+            let db = open(&path)?;
+            db.execute_batch(ADDED)?;
+            let found = {
+                let db = db.unchecked_transaction()?;
+                [
+                    by_keys(&db, &keys, is_typed)?,
+                    by_contents(&db, rows, asked)?,
+                ]
+                .concat()
+            };
+            if !found.is_empty() {
+                let db = Transaction::new_unchecked(&db, TransactionBehavior::Immediate)?;
+                (found.into_iter()).try_for_each(|(index, transfer)| see(&db, index, transfer))?;
+                db.commit()?;
             }
         }
     }
     Ok(())
+}
+
+/// A payment's index, and an old transfer that may be it, unless the outbox has only its key.
+type Found = (usize, Option<Transfer>);
+
+/// The rows that have any of `keys`, each of which comes with its payment's index.
+fn by_keys(
+    db: &Connection,
+    keys: &[(usize, &str)],
+    is_typed: bool,
+) -> rusqlite::Result<Vec<Found>> {
+    let transfer = |row: &Row<'_>| match row.get_ref(0)? {
+        ValueRef::Null => Ok(None),
+        _ => column::<SignedTransfer>(row, 0).map(|it| Some(it.transfer)),
+    };
+    let mut found = Vec::new();
+    for [name, table, signed] in KEYS {
+        let mut columns = db.prepare("SELECT 1 FROM pragma_table_info(?) WHERE name = ?")?;
+        if !columns.exists([table, name])? {
+            continue;
+        }
+        let select = format!("SELECT {signed}, {name} FROM {table} WHERE {name}");
+        if is_typed {
+            let places: HashMap<_, _> = keys.iter().map(|it| (folded(it.1), it.0)).collect();
+            let mut select = db.prepare(&format!("{select} NOTNULL"))?;
+            let mut rows = select.query([])?;
+            while let Some(row) = rows.next()? {
+                if let Some(&index) = places.get(&folded(row.get_ref(1)?.as_str()?)) {
+                    found.push((index, transfer(row)?));
+                }
+            }
+        } else {
+            let mut select = db.prepare(&format!("{select} = ?"))?;
+            for &(index, key) in keys {
+                found.extend(
+                    select
+                        .query_row([key], transfer)
+                        .optional()?
+                        .map(|it| (index, it)),
+                );
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// The `rows` that pay just what one of `asked` does, with its reference, and that may be it.
+fn by_contents(db: &Connection, rows: &str, asked: &[Asked<'_>]) -> rusqlite::Result<Vec<Found>> {
+    let mut select = db.prepare(&format!("{rows} WHERE substr(signed, 41, 56) = ?"))?;
+    let earlier = |row: &Row<'_>| {
+        Ok(Earlier {
+            transfer: column::<SignedTransfer>(row, 0)?.transfer,
+            key: row.get(1)?,
+            is_own: row.get(2)?,
+            is_dead: row.get(3)?,
+        })
+    };
+    let mut found = Vec::new();
+    for (index, asked) in asked.iter().enumerate() {
+        if names_nothing(asked.transfer.reference) {
+            continue;
+        }
+        let alike = select.query_map([encode(&contents(&asked.transfer))], earlier)?;
+        let alike = alike.collect::<rusqlite::Result<Vec<_>>>()?;
+        // A row has one key, so one that paid a link may have an id instead.
+        let link = order_key(asked.contents()).filter(|_| !alike.is_empty());
+        let mut is_link = false;
+        if let Some(link) = &link {
+            is_link = !by_keys(db, &[(index, link)], false)?.is_empty();
+        }
+        for mut earlier in alike {
+            if is_link {
+                (earlier.key, earlier.is_own) = (link.clone(), true);
+            }
+            if asked.likeness(&earlier) != Likeness::Other {
+                found.push((index, Some(earlier.transfer)));
+            }
+        }
+    }
+    Ok(found)
 }

@@ -96,6 +96,8 @@ struct Shared {
     turns: Turns,
     batches: Batches,
     alone: Semaphore,
+    /// The file without which opening balances have not passed screening, if they need one.
+    openings_word: Option<PathBuf>,
 }
 
 impl Keyring {
@@ -119,10 +121,10 @@ impl Keyring {
         let carried = carried::find(&folder, network)?;
         let load = |db: &_| {
             inbox::upgrade(db)?;
-            carried::add(db, &carried)?;
-            Ok((inbox::opened(db)?, inbox::held_sums(db)?))
+            let knows_holds = carried::add(db, carried.as_ref())?;
+            Ok((inbox::opened(db)?, inbox::held_sums(db)?, knows_holds))
         };
-        let (inbox, (opened, held)) =
+        let (inbox, (opened, held, knows_holds)) =
             Store::open(&path("inbox.sqlite"), owner, inbox::SCHEMA, load)?;
         let shared = Shared {
             survey: Survey::new(outbox.path(), level_at, opened)?,
@@ -132,6 +134,8 @@ impl Keyring {
             lent: path("lent"),
             accounts: Accounts::new(opened),
             held: held.into(),
+            openings_word: (network.genesis().is_founded_again() && !knows_holds)
+                .then(|| carried::word(&folder, &network.id())),
             screening: Default::default(),
             asking_again: Default::default(),
             sifting: Default::default(),

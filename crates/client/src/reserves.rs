@@ -7,10 +7,13 @@
 use crate::wallet::is_blank;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Backend, Checkpoint, Claim, Digest, Invalid, Lane, MAX_BATCH, Manifest, Network,
-    Signable, Signature, Verify as _, decode_chunk, encode,
+    Account, Address, Backend, Checkpoint, Claim, Digest, Invalid, Lane, MAX_BATCH, Manifest,
+    Network, Signable, Signature, Verify as _, decode_chunk, encode,
 };
-use std::io::{self, Read, Write};
+use std::{
+    collections::HashSet,
+    io::{self, Read, Write},
+};
 use unicode_normalization::UnicodeNormalization as _;
 
 /// Nothing else is signed under this domain, so no challenge can be made into a transfer, a link or a vote.
@@ -124,6 +127,8 @@ const HIGHEST: Address = Address([u8::MAX; 32]);
 pub struct ReservesWriter<'a, W> {
     out: W,
     accounts: &'a [Listing],
+    /// Addresses whose chunks it has too, though it does not list them.
+    unlisted: &'a [Listing],
     /// The chunk that waits for the next one's first address, and its own last.
     waiting: Option<(Vec<u8>, Address)>,
     /// The last address before that chunk.
@@ -143,9 +148,15 @@ impl<'a, W: Write> ReservesWriter<'a, W> {
         Ok(Self {
             out,
             accounts,
+            unlisted: &[],
             waiting: None,
             before: LOWEST,
         })
+    }
+
+    /// Has the proof [show](Reserves::sum_shown) the balances of `unlisted` too, which are in order, and are none of its accounts.
+    pub fn showing(self, unlisted: &'a [Listing]) -> Self {
+        Self { unlisted, ..self }
     }
 
     /// Takes the manifest's next chunk.
@@ -167,7 +178,8 @@ impl<'a, W: Write> ReservesWriter<'a, W> {
         let Some((chunk, last)) = self.waiting.take() else {
             return Ok(());
         };
-        let is_needed = first_between(self.accounts, self.before, after).is_some();
+        let lies_here = |some| first_between(some, self.before, after).is_some();
+        let is_needed = lies_here(self.accounts) || lies_here(self.unlisted);
         self.before = last;
         is_needed.then_some(chunk).serialize(&mut self.out)
     }
@@ -197,7 +209,30 @@ pub struct Reserves {
 
 impl Reserves {
     /// Reads a proof, and checks it against `network`.
-    pub fn verify(network: &Network, mut proof: impl Read) -> Result<Self, ReservesError> {
+    pub fn verify(network: &Network, proof: impl Read) -> Result<Self, ReservesError> {
+        Self::read(network, proof, |_| ())
+    }
+
+    /// The sum of the balances that a proof shows for `addresses`, whether or not it lists them.
+    pub fn sum_shown(
+        network: &Network,
+        proof: impl Read,
+        addresses: &HashSet<Address>,
+    ) -> Result<u128, ReservesError> {
+        let mut sum = 0;
+        Self::read(network, proof, |row| {
+            if addresses.contains(&row.address) {
+                sum += u128::from(row.balance);
+            }
+        })?;
+        Ok(sum)
+    }
+
+    fn read(
+        network: &Network,
+        mut proof: impl Read,
+        mut see: impl FnMut(&Account),
+    ) -> Result<Self, ReservesError> {
         let mut magic = [0; MAGIC.len()];
         proof.read_exact(&mut magic)?;
         if magic != MAGIC {
@@ -236,6 +271,7 @@ impl Reserves {
             for row in decode_chunk(&chunk)? {
                 check_gap(gap.take(), row.address).map_or(Ok(()), Err)?;
                 last = row.address;
+                see(&row);
                 if let Ok(index) = accounts.binary_search_by_key(&last, |it| it.0) {
                     lanes.push(row.lane());
                     holdings[index].balance += u128::from(row.balance);

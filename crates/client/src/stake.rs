@@ -95,8 +95,9 @@ impl Wallet {
                 ..Payment::default()
             };
             // The read has shown what is lacking after the slots in `synced`, whichever folder paid the rest.
-            if wallet.sign_purchase(&purchase, synced).await? {
-                wallet.not_paid_before().pay(purchase).await?;
+            let sure = wallet.not_paid_before();
+            if sure.sign_purchase(&purchase, synced).await? {
+                sure.pay(purchase).await?;
                 // It is paid, so a read that fails is no reason to report a failure.
                 let amount = stake.amount.saturating_add(price);
                 let depth = network.parameters().depth(amount);

@@ -120,6 +120,9 @@ impl Merchant {
         {
             return Ok(refusal);
         }
+        if books.past.may_have::<R>(id).await? {
+            return Ok(Error::MayBeForgotten(name));
+        }
         let mut is_paid = false;
         if let Some(id) = reference.filter(|&id| R::IS_INVOICE && id != Reference::default()) {
             let clause = "WHERE invoice IS NULL AND reference = $1 LIMIT 1";

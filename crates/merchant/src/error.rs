@@ -100,17 +100,14 @@ pub enum Error {
     /// The discovered payout with this id looks like the one that was asked about.
     #[error("Payout {0} looks the same, and may have paid this one before a restore.")]
     MayBePaid(lantern_protocol::Reference),
-    /// The books from before the network was founded again have a payout with this id.
+    /// The books from before the network was founded again have a payout or an invoice with this id.
     #[error(
-        "Payout {0} was asked for before the network was founded again. The former books say how far it got."
+        "The {0} {1} was asked for before the network was founded again. The former books say how far it got."
     )]
-    AskedBeforeFounding(lantern_protocol::Reference),
-    /// The network was founded again, and the settings name no former books.
-    #[error(
-        "The network was founded again, so any key may have been paid before. Name the shop's old database in \
-         merchant.toml, as `books = [\"…\"]` under `[former]`, and restart. If it had none, set `books = []`."
-    )]
-    PastUnknown,
+    AskedBeforeFounding(&'static str, lantern_protocol::Reference),
+    /// The network was founded again, and the former books are not known to be whole, for this reason.
+    #[error("The network was founded again, so any key may have been paid before. {0}")]
+    PastUnknown(String),
     /// The route exists, with another method.
     #[error("This route does not take that method.")]
     WrongMethod,
@@ -189,12 +186,12 @@ impl Error {
                 "may_be_paid",
                 "Give no money back. Check your own books, and have a second key resolve it.",
             ),
-            Self::AskedBeforeFounding(_) => (
+            Self::AskedBeforeFounding(..) => (
                 409,
                 "may_be_paid",
-                "Give no money back. Ask the recipient, and if it is still owed, use a new key.",
+                "Give no money back. Check whether it was paid, and if it is still owed, use a new key.",
             ),
-            Self::PastUnknown => (
+            Self::PastUnknown(_) => (
                 409,
                 "may_be_paid",
                 "Give no money back. Send it again once the settings are mended.",

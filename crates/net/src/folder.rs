@@ -6,7 +6,8 @@
 
 use crate::{Dialer, Kept, kept::ROSTERS, make_folder, parse_json, parse_toml, replace_file};
 use lantern_protocol::{
-    Genesis, Network, Protocol, Rosters, SecretKey, ValidatorId, api::RosterList,
+    Address, Digest, Genesis, Manifest, Network, Protocol, Rosters, SecretKey, ValidatorId,
+    api::RosterList, decode, decode_chunk,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
@@ -196,6 +197,29 @@ impl NetworkFolder {
     /// Where the folder at `path` keeps the blobs of the genesis state, each named by its hash in hex.
     pub fn state(path: &Path) -> PathBuf {
         path.join("state")
+    }
+
+    /// What `account` held at genesis, if the network folder has the opening state. Wallets can do without it.
+    pub fn opening_balance(folder: &Path, network: &Network, account: Address) -> Option<u64> {
+        let blob = |name: Digest| {
+            let bytes = fs::read(Self::state(folder).join(name.to_string())).ok()?;
+            (Digest::of(&[&bytes]) == name).then_some(bytes)
+        };
+        let manifest: Manifest = decode(&blob(network.genesis().state.manifest)?).ok()?;
+
+        // Accounts are in order of address, so a binary search reads only a few chunks.
+        let mut candidates = &manifest[..];
+        while !candidates.is_empty() {
+            let middle = candidates.len() / 2;
+            let chunk = decode_chunk(&blob(candidates[middle])?).ok()?;
+            match chunk.binary_search_by_key(&account, |entry| entry.address) {
+                Ok(index) => return Some(chunk[index].balance),
+                Err(0) => candidates = &candidates[..middle],
+                Err(index) if index == chunk.len() => candidates = &candidates[middle + 1..],
+                Err(_) => break,
+            }
+        }
+        Some(0)
     }
 
     /// A dialer for `validator`, who must be in the committee.

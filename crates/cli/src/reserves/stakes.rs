@@ -1,16 +1,16 @@
 //! The stakes of a proof's accounts. Nobody can ever spend those, so they are neither reserves nor in circulation.
 //!
-//! A proof lists each as one more account, with no signature.
+//! A proof has the chunks in which they lie. It does not list them, since release 0.3.0 would count them as reserves.
 
 use anyhow::Result;
 use borsh::{BorshDeserialize as _, BorshSerialize as _};
 use lantern_client::{Listing, Reserves, ReservesWriter};
-use lantern_protocol::{Account, Address, Checkpoint, Lane, Manifest, decode_chunk};
+use lantern_protocol::{Account, Address, Checkpoint, Lane, Manifest, Network, decode_chunk};
 use rayon::prelude::*;
 use std::{
     collections::HashSet,
     fs::File,
-    io::{BufReader, Seek as _, Write},
+    io::{BufReader, Read, Seek as _, Write},
 };
 
 /// A state, as it is fetched. Only its rows show which lanes an account has, and a lane's stake may lie in an earlier chunk.
@@ -42,17 +42,17 @@ impl Spool {
     }
 
     /// Writes to `out` the proof for `accounts` and their stakes.
-    pub fn prove<W: Write>(self, mut accounts: Vec<Listing>, out: W) -> Result<W> {
+    pub fn prove<W: Write>(self, accounts: Vec<Listing>, out: W) -> Result<W> {
         let (stakes, mut found) = (stakes_of(&self.lanes), Vec::new());
         self.each_chunk(|chunk| {
             let addresses = decode_chunk(&chunk)?.into_iter().map(|row| row.address);
             found.extend(addresses.filter(|it| stakes.contains(it) && !is_among(it, &accounts)));
             Ok(())
         })?;
-        accounts.extend(found.into_iter().map(|stake| (stake, None)));
-        accounts.sort_by_key(|it| it.0);
+        let found = Vec::from_iter(found.into_iter().map(|stake| (stake, None)));
 
-        let mut writer = ReservesWriter::new(out, &self.checkpoint, &self.manifest, &accounts)?;
+        let mut writer =
+            ReservesWriter::new(out, &self.checkpoint, &self.manifest, &accounts)?.showing(&found);
         self.each_chunk(|chunk| Ok(writer.add(chunk)?))?;
         Ok(writer.finish()?)
     }
@@ -64,21 +64,13 @@ impl Spool {
     }
 }
 
-/// Takes its accounts' stakes out of `reserves`, and returns their sum.
-pub fn take(reserves: &mut Reserves) -> u128 {
-    let is_keyless = |(address, signature): &Listing| signature.is_none() && !address.is_point();
-    if !reserves.accounts.par_iter().any(is_keyless) {
-        return 0;
-    }
-    let (stakes, mut sum) = (stakes_of(&reserves.lanes), 0);
+/// Takes out of `reserves` any stakes of its accounts that it lists, and returns the sum of all that its `proof` shows.
+pub fn take(reserves: &mut Reserves, network: &Network, proof: impl Read) -> Result<u128> {
+    let stakes = stakes_of(&reserves.lanes);
     let mut accounts = reserves.accounts.iter();
-    reserves.holdings.retain(|holding| {
-        let is_stake = accounts.next().is_some_and(|it| stakes.contains(&it.0));
-        sum += if is_stake { holding.balance } else { 0 };
-        !is_stake
-    });
+    (reserves.holdings).retain(|_| accounts.next().is_some_and(|it| !stakes.contains(&it.0)));
     reserves.accounts.retain(|it| !stakes.contains(&it.0));
-    sum
+    Ok(Reserves::sum_shown(network, proof, &stakes)?)
 }
 
 fn stakes_of(lanes: &[Lane]) -> HashSet<Address> {

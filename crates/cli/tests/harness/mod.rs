@@ -238,10 +238,41 @@ impl Net {
     }
 
     /// Starts anew as a network that follows this one, with the same keys and the first opening balances. Wallets keep their folders.
-    pub fn founded_again(mut self) -> Self {
+    pub fn founded_again(self) -> Self {
+        let genesis = self.network().genesis().clone();
+        self.founded_again_from(genesis)
+    }
+
+    /// The same, with what Alice, Bob and `others` have now.
+    pub fn founded_again_as_it_is(self, others: &[Address]) -> Self {
+        let mut addresses = [others, &["alice", "bob"].map(|it| self.address(it))].concat();
+        addresses.sort();
+        let mut genesis = self.network().genesis().clone();
+        let mut writer = lantern_protocol::ChunkWriter::new(genesis.parameters.chunk_accounts);
+        let state = self.path("localnet/network/state");
+        let mut put = |name: lantern_protocol::Digest, bytes: &[u8]| {
+            std::fs::write(state.join(name.to_string()), bytes).unwrap()
+        };
+        genesis.supply = 0;
+        for address in addresses {
+            let balance = self.balance(address);
+            writer.push(
+                &lantern_protocol::Account {
+                    address,
+                    balance,
+                    ..<_>::default()
+                },
+                &mut put,
+            );
+            genesis.supply += balance;
+        }
+        genesis.state = writer.finish(&mut put);
+        self.founded_again_from(genesis)
+    }
+
+    fn founded_again_from(mut self, mut genesis: lantern_protocol::Genesis) -> Self {
         self.kill_all();
         _ = std::fs::remove_dir_all(self.path("localnet/history"));
-        let mut genesis = self.network().genesis().clone();
         genesis.epoch = lantern_protocol::Genesis::epoch_after(&self.network().id());
         self.folder.network = Network::new(genesis).unwrap();
         self.folder.save(&self.path("localnet/network")).unwrap();

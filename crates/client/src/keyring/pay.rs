@@ -418,7 +418,8 @@ impl Payer<'_> {
         }
         if !self.keyring.not_paid_before {
             let folder = self.keyring.shared.lent.with_file_name("");
-            former::check_unpaid(&folder, network, [&id].into_iter(), Chooser::Program).await?;
+            let named = Some((id.clone(), transfer));
+            former::check_unpaid_apart(&folder, network, ask(&named), Chooser::Program).await?;
             former::check_knows_past_apart(&folder, network, former::Signer::Keyring).await?;
         }
         let payout = Screened::Payout {

@@ -1,7 +1,9 @@
 //! Screening. A hold is only a row of the inbox, which an old copy lacks, and a deposit can be spent before any stream has come
 //! to it. So a keyring with a hook spends what it knows to have passed, and never merely what it does not know to be held.
 
-use super::{Deposit, Keyring, Screened, Shared, deposits::deposit, follow::POLL, inbox, lock};
+use super::{
+    Deposit, Keyring, Screened, Shared, carried, deposits::deposit, follow::POLL, inbox, lock,
+};
 use crate::{Client, Error, Hint, History, ScreenError};
 use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{MAX_BATCH, Slot};
@@ -83,13 +85,19 @@ impl Keyring {
         let withheld = async {
             let (mut indexers, mut pause) = (Vec::<History>::new(), POLL);
             loop {
-                let known = self.shared.inbox.run(move |db| inbox::known(db, account));
-                let (known, unscreened) = known.await?;
+                let word = self.shared.openings_word.as_ref().filter(|it| !it.exists());
+                let is_doubted = word.is_some();
+                let known = self.shared.inbox.run(move |db| {
+                    let opening = is_doubted.then(|| carried::opening(db, account));
+                    Ok((inbox::known(db, account)?, opening.unwrap_or(Ok(0))?))
+                });
+                let ((known, unscreened), doubted) = known.await?;
                 let unknown = credited.saturating_sub(known);
                 if let Some(latest) = unscreened {
                     // It is read before the holds, so that a deposit that is screened meanwhile is in one or the other.
                     let sum = move |db: &_| inbox::unscreened_sum(db, account, latest);
-                    let most = (self.shared.inbox.run(sum).await?).map(|it| it + unknown + held());
+                    let most = (self.shared.inbox.run(sum).await?)
+                        .map(|it| it + unknown + held() + doubted);
                     if let Some(most) = most.filter(|most| *most <= slack) {
                         return Ok(most);
                     }
@@ -103,8 +111,13 @@ impl Keyring {
                         _ => continue,
                     }
                 }
-                if unknown == 0 || held() > slack || unknown + held() <= slack {
-                    return Ok(unknown + held());
+                if let Some(word) =
+                    word.filter(|_| held() <= slack && held() + doubted > slack && unknown == 0)
+                {
+                    return Err(Error::HoldsUnknown(word.clone()));
+                }
+                if unknown == 0 || held() > slack || unknown + held() + doubted <= slack {
+                    return Ok(unknown + held() + doubted);
                 }
 
                 let Some(indexer) = indexers.pop() else {

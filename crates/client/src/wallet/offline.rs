@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Client, Error, Payment,
     client::new_query,
-    former::{self, Signer},
+    former::{self, Chooser, Signer},
     keyring,
 };
 use lantern_protocol::{
@@ -288,16 +288,12 @@ impl OfflineWallet {
                 Some(sent) => return Err(Error::SlotTaken(Box::new(sent.signed))),
                 None => check_witness()?,
             }
-            if paid_as_link(
-                &books,
-                Asked {
-                    transfer,
-                    key: None,
-                    is_rest: false,
-                },
-            )?
-            .is_some()
-            {
+            let asked = Asked {
+                transfer,
+                key: None,
+                is_rest: false,
+            };
+            if paid_as_link(&books, asked)?.is_some() {
                 return Err(Error::BadDraft(
                     "this wallet has already paid that order by its link",
                 ));
@@ -307,6 +303,7 @@ impl OfflineWallet {
             }
             let may_be_order = draft.thaw.is_none() && !names_nothing(transfer.reference);
             if may_be_order && !self.not_paid_before {
+                former::check_unpaid(&self.folder, &self.network, &[asked], Chooser::Program)?;
                 former::check_knows_past(&self.folder, &self.network, Signer::Offline)?;
                 history::check(&books, draft, draft.debited(&self.network, &counters))?;
             }

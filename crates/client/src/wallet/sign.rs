@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Error, format_money,
-    former::{self, Chooser, Signer},
+    former::{self, Chooser},
     keyring,
 };
 use lantern_protocol::{Address, Network, SignedTransfer, Transfer, entropy};
@@ -169,13 +169,16 @@ impl Wallet {
         };
 
         if !self.not_paid_before {
-            let keys = new.iter().filter_map(|payment| payment.key.as_ref());
-            let network = self.client.network();
-            former::check_unpaid(&self.folder, network, keys.clone(), Chooser::Program).await?;
+            let (network, asker) = (self.client.network(), self.asker());
+            let asked = new.iter().map(|it| asker.about(it));
+            former::check_unpaid_apart(&self.folder, network, asked, Chooser::Program).await?;
             // A shop that has signed a link for this network says itself whether that is still due.
             let link = self.till.as_ref().and_then(AtTill::shops_order_key);
-            if keys.clone().any(|key| Some(key) != link.as_ref()) {
-                former::check_knows_past_apart(&self.folder, network, Signer::Wallet).await?;
+            if new.iter().any(|it| match &it.key {
+                Some(key) => Some(key) != link.as_ref(),
+                None => !names_nothing(it.reference) && !self.is_deposit,
+            }) {
+                self.check_knows_past().await?;
             }
         }
 

@@ -175,7 +175,8 @@ impl Wallet {
             return Ok(());
         }
         let (folder, network) = (&self.folder, self.client.network());
-        former::check_unpaid(folder, network, [&key].into_iter(), Chooser::Person).await?;
+        let asked = [self.asker().about(payment)];
+        former::check_unpaid_apart(folder, network, asked, Chooser::Person).await?;
 
         let (payment, sender) = (payment.clone(), self.address());
         self.transact(move |books| {

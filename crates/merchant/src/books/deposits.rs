@@ -41,6 +41,15 @@ impl Books {
         &self,
         orders: Vec<LinkOrder>,
     ) -> Result<Vec<Result<DepositLink, Error>>, Error> {
+        self.open_links(orders, &HashMap::new()).await
+    }
+
+    /// The same, where some customers have been `given` their references on a former network.
+    pub(super) async fn open_links(
+        &self,
+        orders: Vec<LinkOrder>,
+        given: &HashMap<String, Reference>,
+    ) -> Result<Vec<Result<DepositLink, Error>>, Error> {
         let mut write = self.write().await?;
         let Treasury { salt, .. } = sql::only(&mut write.db).await?;
         let customers = Vec::from_iter(orders.iter().map(|order| &order.customer));
@@ -59,7 +68,9 @@ impl Books {
             };
             let is_revised = metadata.as_ref().is_some_and(is_replaced);
             let mut link = known.unwrap_or_else(|| DepositLink {
-                id: hashed_reference(&[b"lantern/deposit", &salt.0, customer.as_bytes()]),
+                id: given.get(&customer).copied().unwrap_or_else(|| {
+                    hashed_reference(&[b"lantern/deposit", &salt.0, customer.as_bytes()])
+                }),
                 customer: customer.clone(),
                 metadata: Metadata::default(),
                 received: 0,

@@ -22,13 +22,14 @@ impl Books {
         &self,
         orders: &[Order],
     ) -> Result<Vec<Result<Invoice, Error>>, Error> {
-        let mut write = self.write().await?;
-        write.note_committee().await?;
-        let awaits_instances = write.awaits_instances();
         let keys: Vec<_> = orders
             .iter()
             .filter_map(|order| order.idempotency_key.as_ref())
             .collect();
+        let former = self.past.invoices(&keys).await?;
+        let mut write = self.write().await?;
+        write.note_committee().await?;
+        let awaits_instances = write.awaits_instances();
         let found = sql::find::<Invoice>(&mut write.db, "idempotency_key", &keys).await?;
         let mut known: HashMap<_, _> = found
             .into_iter()
@@ -59,6 +60,7 @@ impl Books {
                     Ok(invoice.clone())
                 }
                 Some(_) => Err(Error::KeyReused),
+                None if let Some(refusal) = key.as_ref().and_then(&former) => Err(refusal),
                 None if *clock_error > terms.expires_in * 1000 / 2 => Err(Error::ClockWrong),
                 None => {
                     let invoice = Invoice {

@@ -4,8 +4,39 @@
 //! would pass for a search that was given up, and hide every payment that they lack.
 
 use super::lane_notes::{note, store};
-use crate::{Config, Error, records::Totals};
+use crate::{Config, Credited, Error, records::Totals};
+use lantern_protocol::Network;
 use sqlx::AnyConnection;
+
+/// `config`, or if that is from before `network` was founded again, what `lantern merchant init` would write now. A sum that
+/// the operator has added since these books first met it is kept.
+pub(super) async fn on_network(
+    db: &mut AnyConnection,
+    config: &Config,
+    network: &Network,
+) -> Result<Config, Error> {
+    if !config.predates(network) {
+        return Ok(config.clone());
+    }
+    let name = format!("former opening at {}", config.init_at.unwrap_or(0));
+    let noted: Option<(u128, u128)> = note(db, &name).await?;
+    let (first_met, at_genesis) = match noted {
+        Some(noted) => noted,
+        None => (config.opening_balance, config.balance_at_genesis(network)?),
+    };
+    if noted.is_none() {
+        store(db, &name, &(first_met, at_genesis)).await?;
+    }
+    Ok(Config {
+        opening_balance: at_genesis
+            .saturating_add(config.opening_balance.saturating_sub(first_met)),
+        opening_at_init: Some(Credited(at_genesis)),
+        opening_sequence: 0,
+        opening_spent: 0,
+        opened_at: None,
+        ..config.clone()
+    })
+}
 
 /// `config` as it applies to these books: their own opening, and whatever the operator has added to it since `init`.
 pub(super) async fn fit(
