@@ -2334,3 +2334,4 @@ In "Ask the past what is asked of the present, after founding again". Nobody has
 - In `a_doubt_outlasts_a_second_founding` Bob pays one more id, before he is paid, and in `a_wallets_outbox_does_not_speak_for_the_keyring_in_its_folder` the account is funded once. Each wallet would otherwise need its owner's word, and the test would show nothing.
 - Two expected failures must now pass: `a_killed_shops_books_are_not_taken_without_their_wal` and `a_stale_folder_pays_no_old_id_again`. Two narrower ones take their place.
 - `the_books_of_each_release_are_read_and_left_as_they_were` gives the operator's word, since its network has no opening balances.
+- `books_of_the_second_version_are_migrated_…` names the columns of version 2 that it copies, where it dropped the later ones. Its assertions stay.

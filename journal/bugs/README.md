@@ -1135,7 +1135,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7083](Z7083-a-marker-is-signed-on-a-stale-read.md) | 3 | Beside a second copy, a payment with a marker can fail as if the disk were damaged | Fixed |
 | [Z5914](Z5914-search-misses-what-users-paste.md) | 3 | The dashboard's search misses a payment's id, a shortened address and a pasted receipt | Fixed |
 | [Z5915](Z5915-small-faults-of-the-pages.md) | 3 | The explorer counts a shop's payments to itself in its totals, and the dashboard has four smaller faults | Fixed |
-| [Z5702](Z5702-an-old-transaction-slows-every-write.md) | 3 | Whatever keeps PostgreSQL from cleaning old rows slows each of a shop's writes | Open |
+| [Z5702](Z5702-an-old-transaction-slows-every-write.md) | 3 | Whatever keeps PostgreSQL from cleaning old rows slows each of a shop's writes | Partly fixed |
 | [Z5701](Z5701-are-the-hiccups-our-own.md) | 3 | The thread that touches memory ahead may cause a machine's hiccups | Not shown to be a bug |
 | [Z7380](Z7380-a-lone-vote-costs-31-microseconds.md) | 3 | A gateway spends half of its link threads on checking votes | Fixed |
 | [Z7381](Z7381-no-kernel-without-ifma.md) | 3 | A processor with only AVX2 leaves every signature to the slow library | Fixed |
@@ -1145,6 +1145,9 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7700](Z7700-a-promoted-table-notes-no-loss.md) | 1 | A promoted table that lost rows together with the books notes no loss | Fixed |
 | [Z7701](Z7701-health-blames-the-books.md) | 3 | While the treasury is `learning`, `/health` blames the books for a deposit that waits for the screen | Fixed |
 | [Z7702](Z7702-the-explorer-steals-the-focus.md) | 3 | The explorer's first screen takes the focus from the search box | Fixed |
+| [Z7620](Z7620-no-upgrade-behind-pgbouncer.md) | 3 | Behind PgBouncer, an upgraded shop exits at each start, once for each pooled connection | Fixed |
+| [Z7623](Z7623-a-screened-deposit-may-be-missing.md) | 2 | With a screen, a deposit makes the shop say for good that money may be missing | Fixed |
+| [Z7625](Z7625-a-restore-moves-a-line.md) | 1 | A restore of the books alone takes the line of a call-off that won twice out of an ended statement | Fixed |
 | [Z7072](Z7072-a-rollback-misreads-the-table.md) | 3 | Back on 0.3.0, a send log in a table is misread, and a held deposit is credited | Fixed |
 | [Z7073](Z7073-a-pruned-receipt-stops-screened-deposits.md) | 2 | With a screen, one pruned outgoing receipt stops every deposit | Fixed |
 | [Z7086](Z7086-a-crossed-out-status-is-paid.md) | 1 | A payout pays a row whose status is `❌ Approved` | Fixed |

@@ -27,5 +27,8 @@ One statement for the lock and the reads was rejected. After a wait for the lock
 A withdrawal is four writes (the request, the plan, the signature and the receipt), with the leader's reads between them, and waits behind a heartbeat and an idle look that each take the lock once a second. The least for four writes is about 0.9 s.
 To get there, the leader would have to keep its standing in memory, and every rule that notices a restore reads it afresh.
 
+Later, a proxy counted the round trips in a withdrawal's four writes: 10, 14, 14 and 14, from `BEGIN` to `COMMIT`. Reading the treasury with the lock took one from each, and one from each heartbeat, which leaves 48. [A test](../../crates/merchant/tests/service/costs.rs) keeps that count.
+Ten more read small notes, one at a time, and six store tables that the last statement could. Neither was built: a note can change within its write, and settling a deposit reads the payouts that were just stored. Both together would leave 32, so a withdrawal would still take seconds.
+
 **Z3112.** Every write still updates three rows: the totals, its instance's, and its last entry. A lookup walks all of their versions that an open snapshot keeps.
-A flat cost needs those to be appended, and found by the highest number. An index on the count of writes would not do, since the check of the primary key walks the versions too. That was not built. The guide now names backups that hold no snapshot.
+A flat cost needs those to be appended, and found by the highest number. An index on the count of writes would not do, since the check of the primary key walks the versions too. Giving each version a key of its own does, and [that was built later](../bugs/Z5702-an-old-transaction-slows-every-write.md).

@@ -54,3 +54,18 @@ The second made us see that settings can be lost too, and that a refunded deposi
 
 Version 7 checks the version in each write, but not in reads, and would have gone on giving statements that change. So version 8 renames a column which every list and statement of version 7 reads. From now on reads check the version too.
 We ran 0.3.0 beside the new service, on PostgreSQL with a table. It answered 503 to seven kinds of request and to `/health`, while the new one paid. Its `/ready` stayed 200 ([Z7045](../bugs/Z7045-ready-while-it-refuses-every-write.md)).
+
+## Beside 0.3.0
+
+Release builds ran `lantern-lab merchant` and `treasury` at 300 a second for 8 s, three times, each beside the other. Four such networks shared eight cores, of a machine whose load was about 90. No run lost or doubled anything.
+"Now" has all of 0.4.0 up to [Z5702](../bugs/Z5702-an-old-transaction-slows-every-write.md)'s first fix. Each cell is the median of the three runs, at `6b8a55a2` and then now.
+
+| Item | The service's processor time, µs | PostgreSQL's | The median answer, ms | The median time until a withdrawal's webhook |
+|---|---|---|---|---|
+| An invoice, on SQLite | 1,433, 1,558 | | 180, 143 | |
+| On PostgreSQL | 1,254, 1,154 | 1,504, 1,575 | 49, 64 | |
+| A withdrawal, on SQLite | 1,296, 1,496 | | 86, 106 | 219, 373 |
+| On PostgreSQL | 1,362, 1,421 | 1,371, 1,696 | 63, 67 | 139, 197 |
+
+Pair by pair, the service took up to 15% more processor time, and PostgreSQL 5 to 27% more. Invoices' times are within the noise. A withdrawal ended later in every pair, by 37 to 190 ms.
+The likely cause, which was not isolated, is that one which comes during a read now waits for the next ([Z50](../bugs/Z50-snapshot-of-the-whole-machine.md#what-is-left)). A first try showed half as much processor time again, and was wrong: its new build was not fully optimised.

@@ -209,7 +209,7 @@ impl<'a> Proof<'a> {
             for payment in &page {
                 let (paid, number) = ((payment.slot(), payment.amount), payment.first_number);
                 let is_new = number > self.progress.compared;
-                let is_unnamed = payment.invoice.is_none() && payment.customer.is_none();
+                let is_unnamed = payment.invoice.is_none() && payment.depositor.is_none();
                 let is_unsure =
                     number > held_before || (is_flagged && number > self.progress.settled);
                 let is_maybe_old =

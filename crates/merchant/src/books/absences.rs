@@ -13,7 +13,7 @@
 //! checked in, and so has taken the absence out of its log. **While a log and the books have the same absence, that
 //! instance has acknowledged nothing since,** whatever has been reverted.
 
-use super::{Books, Write, doubts::awaited_under, sql};
+use super::{Books, Write, doubts::awaited_under, revisions, sql};
 use crate::{
     Error, now,
     records::{HistoryCursor, Instance, LastEntry},
@@ -21,6 +21,7 @@ use crate::{
     witness::Verdict,
 };
 use lantern_protocol::Millis;
+use sqlx::AssertSqlSafe;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
@@ -95,8 +96,11 @@ impl Books {
         let look = async {
             loop {
                 let mut db = pool.acquire().await?;
-                let query = "SELECT writes, set_config('application_name', $1, false) FROM totals";
-                let query = sqlx::query_scalar::<_, i64>(query).bind(name.clone());
+                let totals = revisions::rows(&db, "totals");
+                let query = format!(
+                    "SELECT writes, set_config('application_name', $1, false) FROM {totals}"
+                );
+                let query = sqlx::query_scalar::<_, i64>(AssertSqlSafe(query)).bind(name.clone());
                 let writes = sql::in_time(query.fetch_one(&mut *db)).await? as u64;
                 drop(db);
                 {
@@ -114,7 +118,7 @@ impl Books {
                 let before = self.memory().watch.writes;
                 sleep(LONGEST_GAP).await;
                 let is_still = self.memory().watch.writes == before;
-                if is_still && self.count("SELECT count(*) FROM instances").await? > 1 {
+                if is_still && self.select::<Instance>("", &[]).await?.len() > 1 {
                     self.write().await?.commit().await?;
                 }
 

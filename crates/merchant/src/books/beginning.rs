@@ -1,20 +1,21 @@
 //! Taking the books' lock, and reading what every write must know, in one round trip.
 
 use super::{
-    Books, Write,
+    Books, Record as _, Write,
     absences::absence_of,
     following::{self, Place},
     migrations::{self, VERSION},
     pool::Pool,
-    sql,
-    standing::{INSTANCES, lineage_in, lineage_statement},
+    revisions, sql,
+    standing::{instances_statement, lineage_in, lineage_statement, treasury_statement},
 };
 use crate::{
     Error, now,
     records::{HistoryCursor, Totals},
     send_log::Entry,
 };
-use sqlx::Row as _;
+use serde_json::json;
+use sqlx::{AnyConnection, Row as _};
 
 /// Undoes the write of an instance that was paused while it held the lock (`books/pool.rs`). One that is merely busy
 /// has begun or ended a statement lately, however old its transaction is.
@@ -28,6 +29,27 @@ const LOCK_NOT_AVAILABLE: &str = "55P03";
 /// Its code for a write to a server that takes none, as an old primary after a switchover.
 const READ_ONLY: &str = "25006";
 
+/// The first takes the database's own lock, in case another instance writes too.
+fn first_statements(db: &AnyConnection, absence: &str) -> [String; 6] {
+    let lock = match sql::is_sqlite(db) {
+        true => "UPDATE totals SET events = events RETURNING *".into(),
+        false => format!("SELECT * FROM totals {} FOR UPDATE", revisions::LAST),
+    };
+    let notes = json!([following::NAME, absence]).to_string();
+    let notes = format!("'{}'", notes.replace('\'', "''"));
+    [
+        lock,
+        treasury_statement(db),
+        lineage_statement(db).into(),
+        instances_statement(db),
+        revisions::rows_among(db, HistoryCursor::TABLE, &notes),
+        format!(
+            "SELECT id, start FROM {}",
+            revisions::rows(db, "last_entries")
+        ),
+    ]
+}
+
 impl Books {
     /// A write to the books, however they stand. An instance whose send log fails gets none, so its heartbeat stops.
     pub(super) async fn begin(&self) -> Result<Write<'_>, Error> {
@@ -37,29 +59,11 @@ impl Books {
             self.memory().see_log(log);
         }
 
-        // The first takes the database's own lock, in case another instance writes too. In PostgreSQL, an update would
-        // leave a dead row, which each later write must pass for as long as a backup runs.
-        let lock = match self.config.is_postgres() {
-            true => "SELECT * FROM totals FOR UPDATE",
-            false => "UPDATE totals SET events = events RETURNING *",
-        };
         let absence = absence_of(self.instance.as_deref().unwrap_or_default());
-        let notes = format!(
-            "SELECT * FROM history_cursors WHERE id IN ('{}', '{}')",
-            following::NAME,
-            absence.replace('\'', "''")
-        );
-        let last_entries = "SELECT id, start FROM last_entries";
-
-        let (db, [totals, lineage, instances, notes, last_entries]) = loop {
+        let (db, [totals, treasury, lineage, instances, notes, last_entries]) = loop {
             let mut db = turn.pool.begin_or_borrow(&self.readers).await?;
-            let statements = [
-                lock,
-                lineage_statement(&db),
-                INSTANCES,
-                &notes,
-                last_entries,
-            ];
+            let statements = first_statements(&db, &absence);
+            let statements = statements.each_ref().map(String::as_str);
             let error = match sql::run_in_turn(&mut db, statements).await {
                 Ok(rows) => break (db, rows),
                 Err(error) => error,
@@ -109,6 +113,7 @@ impl Books {
         let mut write = Write {
             books: self,
             place: place.map(Place::of).transpose()?.unwrap_or_default(),
+            treasury: (sql::records(&treasury)?.pop()).ok_or(sqlx::Error::RowNotFound)?,
             instances: sql::records(&instances)?,
             is_called_absent: self.watcher.is_some() && notes.iter().any(|it| it.id == absence),
             last_starts: last_entries

@@ -68,6 +68,11 @@ pub async fn migrate(db: &mut AnyConnection, cold: Option<Address>) -> Result<()
         }
     }
 
+    if found < 8 && !sql::is_sqlite(db) {
+        db.execute(include_str!("../../migrations/8-revisions.sql"))
+            .await?;
+    }
+
     // Books of version 6 exist both with these columns and without.
     let has_vouching = if sql::is_sqlite(db) {
         "SELECT count(*) FROM pragma_table_info('payouts') WHERE name = 'vouched_by'"
@@ -115,7 +120,9 @@ async fn version(db: &mut AnyConnection) -> Result<u64, Error> {
         return Ok(0);
     }
 
-    let stamps: Vec<Stamp> = sql::select(db, "LIMIT 1", &[]).await?;
+    // This is not prepared, since its columns are those of any version.
+    let [rows] = sql::run_in_turn(db, ["SELECT * FROM totals LIMIT 1"]).await?;
+    let stamps: Vec<Stamp> = sql::records(&rows)?;
     Ok(stamps.first().and_then(|stamp| stamp.version).unwrap_or(1))
 }
 

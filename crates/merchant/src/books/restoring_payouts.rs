@@ -57,20 +57,21 @@ impl PayoutWrite<'_> {
             }
             _ => payout,
         };
-        let mut logged: Vec<_> = logged.into_iter().map(without_signature).collect();
-        let dropped = latest(logged.extract_if(.., |it| !is_kept(it)).collect(), |it| {
-            it.id
-        });
-        self.keep_places(&Vec::from_iter(&dropped)).await?;
-        logged.sort_by_key(progress);
-        let mut logged = latest(logged, |payout| payout.id);
-        logged.sort_by_key(|payout| (payout.kind == PayoutKind::Discovered, payout.sequence));
+        let logged = logged.into_iter().map(without_signature).collect();
+        let logged = self.furthest_of(logged).await?;
 
         let ids: Vec<Reference> = logged.iter().map(|payout| payout.id).collect();
         let known = self.by_id(&ids).await?;
         let slots = || logged.iter().filter_map(|payout| payout.sequence);
         let span = slots().min().unwrap_or(0)..slots().max().map_or(0, |last| last + 1);
         let mut holders = self.by_slot(span).await?;
+
+        let last_slots: HashMap<_, _> = logged.iter().map(|it| (it.id, it.sequence)).collect();
+        let has_left = |it: &Payout| {
+            last_slots
+                .get(&it.id)
+                .is_some_and(|last| *last > it.sequence)
+        };
 
         let mut decided = BTreeSet::new();
         let (mut outbox, mut vacated) = (Vec::new(), Vec::new());
@@ -95,7 +96,8 @@ impl PayoutWrite<'_> {
             }
 
             if let Some(slot) = payout.sequence {
-                if !self.make_room(&mut payout, holders.get(&slot)).await? {
+                let holder = holders.get(&slot);
+                if !self.make_room(&mut payout, holder, has_left).await? {
                     // It has lost its slot, and is still owed.
                     let is_owed = payout.is_pending() && payout.requested_by.is_some();
                     if is_owed && stored.as_ref().is_none_or(Payout::is_cancellable) {
@@ -150,6 +152,17 @@ impl PayoutWrite<'_> {
         Ok(())
     }
 
+    /// Each payout that is kept, as far as it has got, in the order in which they take their slots.
+    async fn furthest_of(&mut self, mut logged: Vec<Payout>) -> Result<Vec<Payout>, Error> {
+        let dropped = logged.extract_if(.., |it| !is_kept(it)).collect();
+        let dropped = latest(dropped, |it: &Payout| it.id);
+        self.keep_places(&Vec::from_iter(&dropped)).await?;
+        logged.sort_by_key(progress);
+        let mut logged = latest(logged, |payout| payout.id);
+        logged.sort_by_key(|payout| (payout.kind == PayoutKind::Discovered, payout.sequence));
+        Ok(logged)
+    }
+
     /// Gives `stored` the times of `logged`, if the books confirmed it again while they lacked that log.
     fn date_as_first(&mut self, stored: Payout, logged: &Payout) -> Payout {
         if logged.confirmed_at.is_none() || stored.confirmed_at <= logged.confirmed_at {
@@ -165,10 +178,12 @@ impl PayoutWrite<'_> {
     }
 
     /// Frees the slot of `payout`, which `holder` has in the books. Says whether `payout` can have it.
+    /// A holder `has_left` if the log gives it a later slot.
     async fn make_room(
         &mut self,
         payout: &mut Payout,
         holder: Option<&Payout>,
+        has_left: impl Fn(&Payout) -> bool,
     ) -> Result<bool, Error> {
         let slot = payout.sequence.unwrap_or_default();
         let Some(holder) = holder else {
@@ -198,7 +213,10 @@ impl PayoutWrite<'_> {
             return Ok(true);
         }
 
-        let is_beaten = !is_same && holder.confirmed_at.is_none() && payout.confirmed_at.is_some();
+        // A transfer that is sent again in a new lane can win in both. Its first copy then has a row of its own.
+        let is_another = !is_same || holder.is_own_unit() || has_left(holder);
+        let is_beaten =
+            is_another && holder.confirmed_at.is_none() && payout.confirmed_at.is_some();
         if is_beaten {
             self.vacate(holder).await?;
             self.release(holder);

@@ -71,7 +71,7 @@ impl Books {
 
         let may_predate = |payment: &&Payment| {
             let is_named = payment.invoice.is_some()
-                || payment.customer.is_some()
+                || payment.depositor.is_some()
                 || (is_own(payment) && upkeep.contains(&payment.reference));
             !is_named || named_before.contains(&payment.reference)
         };

@@ -385,10 +385,8 @@ async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
 
     // The same sale and refund, in the tables of version 2.
     let mut script = String::from(
-        "CREATE TABLE old_totals AS SELECT * FROM totals;
-         ALTER TABLE old_totals DROP COLUMN writes; ALTER TABLE old_totals DROP COLUMN era;
-         ALTER TABLE old_totals DROP COLUMN credits; ALTER TABLE old_totals DROP COLUMN withheld;
-         ALTER TABLE old_totals DROP COLUMN screened_since; ALTER TABLE old_totals DROP COLUMN unscreened_since;
+        "CREATE TABLE old_totals AS SELECT id, version, network, feed_cursor, payments, events, received,
+             opening_balance, counted_twice, missing, doubted_at, reconciled_at FROM totals;
          CREATE TABLE old_payments AS SELECT id, number, sender, amount, refunded, refunding, reference, invoice,
              created_at FROM payments;
          CREATE TABLE old_refunds AS SELECT id, status, problem, sequence, payment, invoice, recipient, amount,

@@ -406,6 +406,22 @@ async fn one_unit_that_validators_cannot_place_puts_no_later_deposit_in_doubt() 
     }
 }
 
+/// Z7623.
+#[tokio::test]
+async fn a_deposit_that_waits_for_the_screen_raises_no_doubt() {
+    use crate::screen::{Screen, Word};
+    let (mut shop, _) = Shop::with_an_opening_balance().await;
+    let link = shop.link_of("ada").await;
+    shop.stop().await;
+    shop.pay(link["id"].as_str().unwrap(), 4000);
+    shop.committee.places.lock().unwrap().restart();
+    let screen = Screen::new(&[(4000, Word::Fail)]).await;
+    shop.restart_with(Some(&screen)).await;
+    shop.once("/v1/account", "received", "4000").await;
+    shop.linger().await;
+    assert_eq!(shop.get("/v1/account").await["may_be_missing"], "0");
+}
+
 #[tokio::test]
 async fn what_is_paid_between_init_and_the_first_start_raises_no_doubt() {
     let (mut shop, _) = Shop::with_an_opening_balance().await;

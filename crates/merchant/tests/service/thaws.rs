@@ -270,3 +270,46 @@ async fn no_payout_is_signed_for_a_slot_that_a_read_shows_contested() {
     let sent = eventually(async || seen().into_iter().find(|it| it.sequence == sequence)).await;
     assert_ne!(sent.amount, 9_000, "it is a third rival");
 }
+
+/// Z7625. A call-off is held by a closed lane, and is sent again. The first copy then wins too.
+#[tokio::test]
+async fn a_restore_keeps_the_line_of_a_call_off_that_won_twice() {
+    let mut shop = Shop::funded(10_000).await;
+    shop.paid("first", 300).await;
+    let path = shop.withdraw("unwanted", 20_000).await;
+    // Gateways refuse slot 1.
+    (shop.committee.refuses_pruned).store(true, std::sync::atomic::Ordering::Relaxed);
+    shop.committee.pruned_below.send_replace(2);
+    shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
+    let signed = async || shop.get("/v1/payouts?status=signed").await.get(0).cloned();
+    let call_off = eventually(signed).await;
+    let backup = shop.back_up().await;
+
+    let (account, network) = (shop.config.account, &shop.committee.network);
+    let base = 310 + 2 * network.parameters().reserve;
+    (shop.committee).certify(Transfer::opening(account.lane(1), base.into()), now());
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
+    shop.restart().await;
+    shop.treasury_once("halted").await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.once(&path, "status", "cancelled").await;
+
+    shop.committee.pruned_below.send_replace(0);
+    let first_copy = Transfer {
+        sender: account,
+        sequence: 1,
+        ..shop.transfer(call_off["id"].as_str().unwrap(), 1)
+    };
+    shop.show(&shop.committee.certify(first_copy, now()));
+    eventually(async || {
+        let confirmed = shop.get("/v1/payouts?status=confirmed").await;
+        (confirmed.as_array()?.iter()).position(|it| it["sequence"] == 1)
+    })
+    .await;
+    let end = now() + 1;
+    let given = shop.default_statement_until(end).await;
+
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    assert_eq!(shop.default_statement_until(end).await, given);
+}
