@@ -2300,17 +2300,19 @@ That guard in `hostile.test.ts` now counts both kinds of read.
 ## A report from a future turn
 
 "Close no turn beyond the clocks" changed `a_report_from_a_future_turn_holds_up_only_ballots_…`, in `sim/tests/traps/floors.rs`. It demanded that no roster open until a cut had healed, which is [Z5100](bugs/Z5100-one-liar-ends-all-rosters.md). With the same faults and the same ten turns, it now demands that the roster open with the cut in place.
+A model that made none of the changes [accepted it](runs/reading-the-changes-to-rosters-and-lives.md#changed-tests).
 
 ## Servers keep every roster
 
 "Keep the rosters in one way, in every process" changed the set-up of `on_a_network_from_before_lanes_…`, in `cli/tests/thawing.rs`. It deleted `rosters.json` from the folder that its servers run on, and a server that learns of the roster a moment later now puts that back. So it uses folders of its own that lack the file. Its assertions are the same.
+A model that made none of the changes [accepted it](runs/reading-the-changes-to-rosters-and-lives.md#changed-tests).
 
 ## The earliest receipt that is left
 
 "Give the earliest receipt that is left" changed the last line of `the_earliest_receipt_is_that_of_a_quorum_…`. With two of four keeping a receipt it demanded 410, which is [Z5103](bugs/Z5103-earliest-denies-a-kept-receipt.md). It now demands their receipt, 410 when none keeps one, and the receipt that only the farthest keeps.
 ## The shop's last bugs
 
-In "Mend the shop's last wrong answers, stalls and pages". Nobody has judged these.
+In "Mend the shop's last wrong answers, stalls and pages". A model that made none of the changes [accepted them](runs/reading-the-changes-to-rosters-and-lives.md#changed-tests).
 
 - `a_small_withdrawal_does_not_hang_with_no_quorum` demands `unsigned`, where it demanded a refusal to retry. That is the fix of Z1823.
 - `a_shop_counts_a_closed_committees_receipt_…` and its twin give the forged receipt the true one's amount, and demand the same. With unequal amounts they could not see that a sum bears out either.
@@ -2328,7 +2330,7 @@ In "Mend the shop's last wrong answers, stalls and pages". Nobody has judged the
 `wallet-rules/tests/turns.rs` only calls `errand`, the new name of what it called.
 
 Five tests in `cli/tests/treasury_lanes.rs` planted a deadlock, and relied on the treasury to sign into it, which is [Z7680](bugs/Z7680-the-treasury-signs-into-a-contest.md). A relay now hides the locks from it until it has sent that run. No assertion changed. A new test has the same set-up with nothing hidden.
-In "Ask the past what is asked of the present, after founding again". Nobody has judged these.
+In "Ask the past what is asked of the present, after founding again". A model that made none of the changes [accepted them](runs/reading-the-changes-to-rosters-and-lives.md#changed-tests).
 
 - The shops' tests of `founded_again.rs` have moved to `founded_again/shops.rs`. They, and four of wallets, now found the network again with its last balances, where they took its first. That had undone every payment, which old records now notice. Their assertions are the same.
 - In `a_doubt_outlasts_a_second_founding` Bob pays one more id, before he is paid, and in `a_wallets_outbox_does_not_speak_for_the_keyring_in_its_folder` the account is funded once. Each wallet would otherwise need its owner's word, and the test would show nothing.

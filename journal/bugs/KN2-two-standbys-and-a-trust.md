@@ -2,6 +2,8 @@
 
 > 2027-01-10, `6b8a55a2`. Rank 1. **Partly fixed.**
 
+**[A second reader](../runs/reading-the-changes-to-rosters-and-lives.md#floors-and-successions),** which is a model, accepted the fix, with flaws, and found no new way to two receipts. It mends nothing until the standby and its peers run 0.4.0.
+
 **Found by** a model that read the journal and the code of 0.3.0, and ran nothing.
 
 Two standbys start at once. A true `trust` then undoes the takeover once in 65,000 times, which can spend twice beside `f` liars. `docs/security.md` called that a limit, and linked no proof. [Building lineups](../decisions/building-lineups.md) has the jump that it comes from.

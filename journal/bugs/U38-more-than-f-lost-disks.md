@@ -2,6 +2,8 @@
 
 > 2027-01-09, `619b9194`. Rank 2. **A limit, by the two proofs below. The second awaits a second reader.**
 
+**[A second reader](../runs/reading-the-changes-to-rosters-and-lives.md#four-arguments),** which is a model, accepted the first proof. The second is sound with no anchors, but is a price of D142, and no limit of the brief.
+
 ## The proof, for a second reader
 
 **The claim.** Among `3f + 1`, no safe design lets the network go on by itself once `f + 1` validators have lost their stores.

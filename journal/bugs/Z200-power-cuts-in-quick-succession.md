@@ -2,6 +2,8 @@
 
 > 2027-01-02, `f595b9b`. **Traced. What is left is a limit, if a second reader agrees.**
 
+**[A second reader](../runs/reading-the-changes-to-rosters-and-lives.md#four-arguments),** which is a model, accepted that no design with no anchors is sure to pass. That does not show that the runs which failed had to.
+
 **Traced for 0.4.0.** These are all the runs, of release builds, unchanged and with no anchors. Other work kept the machine's load between 30 and 240. No money was lost or spent twice. In the two starved runs, some reads were flagged as undecided, and their lists got no answer.
 
 | Build | Shared cores | Result | The slowest payment, in s |

@@ -2,6 +2,8 @@
 
 > 2027-01-10, `6b8a55a2`. Rank 2. **Fixed.**
 
+**[A second reader](../runs/reading-the-changes-to-rosters-and-lives.md#closing-no-turn-beyond-the-clocks),** which is a model, accepted the fix, with flaws. It made two drafts final with one clock set back beside one that was slow, and refused the argument that nothing else can mend this.
+
 **Found by** a model, as a tester.
 
 **How it shows.** An honest validator with no anchor reboots, and asks its peers for a `LifeReport`. The liar sets `turn` to 2^64 − 1, once. The validator votes again, with `closed_until` at 18446744073709551615.

@@ -2,6 +2,8 @@
 
 > 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
+**[A second reader](../runs/reading-the-changes-to-rosters-and-lives.md#floors-and-successions),** which is a model, accepted the fix as safe. On an idle network, liars and one peer with an old address can unseat a live standby.
+
 **Found by** a model, as a tester.
 
 **How it shows.** A validator is paused, and its standby takes the seat. Ten seconds later the standby dies. After 30 s more, the first process wakes. It says "another process runs with this key, so this one will never vote", though none runs. Beside one dark validator, payments then stop. A restart mends it. It showed in 3 of 3 runs.

@@ -2,6 +2,8 @@
 
 > 2027-01-10, `6b8a55a2`. Rank 3. **Open.**
 
+**[A second reader](../runs/reading-the-changes-to-rosters-and-lives.md#four-arguments),** which is a model, agreed that to ask peers is unsafe, and refused this as a limit.
+
 **Found by** a model, as a tester.
 
 - **Rank 3.** The fix of [Z6003](Z6003-honest-keys-shorten-a-forged-receipt.md) brought it, and stays, since that was a wrong answer.

@@ -2,6 +2,8 @@
 
 > 2027-01-10, `6b8a55a2`. Rank 3. **Fixed.**
 
+**[A second reader](../runs/reading-the-changes-to-rosters-and-lives.md#closing-no-turn-beyond-the-clocks),** which is a model, accepted the fix. It is sound by itself, but lets the fork of Z5100 happen sooner.
+
 **Found by** a model, as a developer, who looked for the twins of [Z5100](Z5100-one-liar-ends-all-rosters.md). It was shown in the simulator only.
 
 **How it showed.** All clocks are a day fast, a quorum backs a draft, and the clocks are set before it commits. A liar can keep such a bond for later. No roster then opens, though all approve that draft.

@@ -2,6 +2,8 @@
 
 > 2027-01-10, `6b8a55a2`. Rank 3. **Partly fixed.**
 
+**[A second reader](../runs/reading-the-changes-to-rosters-and-lives.md#four-arguments),** which is a model, took the rest for a fair trade, and refused it as a limit.
+
 **Found by** a model, as a tester.
 
 **The cause.** The grace is 8 s. A voter then waited a second for its locks to settle, and was asked only twice a second.
