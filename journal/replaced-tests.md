@@ -2337,3 +2337,11 @@ In "Ask the past what is asked of the present, after founding again". A model th
 - Two expected failures must now pass: `a_killed_shops_books_are_not_taken_without_their_wal` and `a_stale_folder_pays_no_old_id_again`. Two narrower ones take their place.
 - `the_books_of_each_release_are_read_and_left_as_they_were` gives the operator's word, since its network has no opening balances.
 - `books_of_the_second_version_are_migrated_…` names the columns of version 2 that it copies, where it dropped the later ones. Its assertions stay.
+## A budget that is never passed
+
+In "Keep a store within its budget, and share what strangers fill". Nobody has judged these.
+
+- `a_stranger_cannot_fill_two_validators` and `settling_for_a_checkpoint_keeps_within_the_budget` were expected to fail, and must pass. Their entries are the same, but each byte stands for 1,303, so that the budget is a real network's. They no longer demand that the stranger first fills validator 0, since that is the bug. All tests of that set-up now also demand that the validators hold the same.
+- `a_private_snapshot_takes_no_room_…` tries 18 and 27 GiB, which leave as much for ordinary use as 17 and 25 did. The test of the default budget demands 18 GiB.
+- `the_kernel_keeps_little_for_a_stranger_that_stops_acknowledging` read a buffer's limit, which assumed another cure. It now writes until a write stalls, with the same bound of 512 KiB.
+- The expected failures of Z4353 and Z4354 must now pass.

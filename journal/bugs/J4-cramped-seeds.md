@@ -64,3 +64,17 @@ Counted twice, those took from 84% of its budget to well over twice it. Checkpoi
 A model that [checked the proof](../runs/checking-the-proofs.md) left this open, since the proof says nothing of avoiding that state, and overlooks that a lock could be made smaller without being dropped.
 
 [A later reader](../runs/second-readings-of-0.4.0.md#four-proofs), also a model, refused it too: a design with room for one lock of each account never reaches that state.
+
+## A narrower proof, which nobody has judged
+
+The earlier argument was about leaving the state. This is about reaching it, and **J4 is a limit only as a case of [K9](K9-frozen-accounts-fill-disks.md).**
+
+1. **Honest senders' locks need not jam.** One spare lock at each validator finishes them one by one. The voting reserve is that room, and has over 1 GiB by default. So this part is no limit, and is mended.
+2. **No rule keeps that room for locks that will settle.** Let `f` validators be silent, so that each of the rest must vote. A collector brings T, which one holder has locked. In one run T's sender is honest, and validator V must vote, or T is never finished. In another, V has heard the same, but the sender has shown a rival to an honest peer whose messages are late. So V votes there too, and T never gets a quorum.
+3. **V must then keep something for ever.** The silent may be honest and late, and with the liars they may have certified T. So V must refuse the rival, and yet vote in the first slot of any sender that has not done this. Its state therefore tells any two sets of such senders apart, and `N` of them take `N` bits, however small a lock is made.
+
+So any reserved room is used up by enough senders that each give up a reserve. After that V cannot store a lock, and by 2 it cannot vote without one.
+
+Step 3 takes V's memory alone. If peers may keep it for V, it holds of all their stores together, as in K9. It proves no price.
+The test that is expected to fail reaches the state in another way, with file systems that one batch fills. A real network refuses such a budget.
+As with K9, the last reader's objection stands where the supply holds fewer reserves than the disks hold locks.

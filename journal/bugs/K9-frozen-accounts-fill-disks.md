@@ -45,3 +45,16 @@ Point 3 shows only that the set of recipients must be kept, and for those that h
 **What a user can do.** Choose the reserve with care, watch `lantern_validator_lock_bytes`, and raise the budget.
 
 A model that [read the proof](../runs/second-readings-of-0.4.0.md#four-proofs) refused it: the supply bounds the accounts, and another design could keep room for one lock of each.
+
+## A narrower proof, which nobody has judged
+
+**Claim.** Take any design in which a payment of one reserve opens an account at any address, and validators answer a read from an address alone (P8). Let each store hold `S` bits. Then whoever gives up `N = n·S / 200 + 1` reserves makes it refuse a valid payment, or answer a read wrongly. This assumes that `N < 2^50`, and that the supply holds `N` reserves.
+
+1. The attacker pays a reserve to each of a set of `N` addresses, one after another, and throws the receipts away. Nobody else is faulty. If a payment is refused for good, we are done.
+2. There are over `2^(200·N)` such sets, since an address has over 250 bits. All stores together have fewer states. So two sets leave every validator the same.
+3. Some address is in one and not in the other. Its read has the same answer after both, and one of those is wrong. A flag is no way out: no sender has signed two transfers.
+
+It uses neither locks, nor the lack of consensus. So no treatment of frozen accounts can end the halt.
+
+**It does not prove the price.** A frozen account takes about 8 KB at each voter, an ordinary one 88 bytes, and the bound is 25 bytes among all validators. So the limit is "enough reserves fill any disk". That two million do is our choice, by a factor of about 90 over plain accounts.
+The last reader's objection stands for a genesis whose supply holds fewer than `N` reserves. There a design could keep room for all, and K9 is no limit.

@@ -142,7 +142,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z9](Z9-back-from-the-wrong-disk.md) |  | A copy's feed passed for the whole disk's, once that was put back | Fixed |
 | [Z10](Z10-no-room-to-catch-up.md) |  | Deliveries leave full validators no room to catch up, and the network halts for good | Partly fixed |
 | [Z11](Z11-replay-by-the-square.md) |  | A short log could take a restart hundreds of times as long to replay | Fixed |
-| [Z12](Z12-leeway-beyond-the-budget.md) |  | A validator votes beyond its disk budget, by up to another budget | Partly fixed |
+| [Z12](Z12-leeway-beyond-the-budget.md) |  | A validator votes beyond its disk budget, by up to another budget | Fixed |
 | [Z13](Z13-newcomers-behind-a-flood.md) |  | One stranger kept newcomers out of a validator that was short of processor time | Fixed |
 | [Z14](Z14-late-among-a-hundred.md) |  | A committee of 100 that was short of processor time made itself busier | Fixed |
 | [Z15](Z15-finishing-stops-in-a-backlog.md) |  | One stranger stops all finishing, by leaving other locks at each validator | Fixed |
@@ -522,7 +522,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U31](U31-a-revoked-roster-opens.md) | 3 | a roster that operators have revoked may still open | Partly fixed |
 | [U32](U32-join-follows-redirects.md) | 3 | `lantern join` follows redirects, and may quote a gateway | Fixed |
 | [U33](U33-a-proxy-that-passes-the-header-on.md) | 3 | Behind a proxy that only passes `X-Forwarded-For` on, clients choose who they count as | Open |
-| [U34](U34-answers-held-in-the-kernel.md) | 3 | Strangers hold a validator's answers in the kernel | Partly fixed |
+| [U34](U34-answers-held-in-the-kernel.md) | 3 | Strangers hold a validator's answers in the kernel | Fixed |
 | [U35](U35-risky-defaults.md) | 3 | some defaults carry risk | Not shown to be a bug |
 | [U36](U36-a-mass-reboot-beside-a-dark-validator.md) | 2 | with no anchors, a mass reboot beside one dark validator waits for operators | A limit |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
@@ -927,8 +927,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z4350](Z4350-an-archive-thins-away-receipts.md) | 1 | An archive thins away the receipts that it was missing | Fixed |
 | [Z4351](Z4351-a-shunned-liar-comes-back-as-a-stranger.md) | 1 | A shunned liar stops checkpoints as a stranger | Fixed |
 | [Z4352](Z4352-a-liar-frames-an-honest-seat.md) | 2 | A liar can have an honest seat named as a withholder | Fixed |
-| [Z4353](Z4353-a-lowered-meter-starves-deliveries.md) | 3 | Once the meter is lowered, one client can starve others' deliveries | Open |
-| [Z4354](Z4354-forged-splices-hold-up-an-import.md) | 3 | A forged parcel's splices can hold up an import | Open |
+| [Z4353](Z4353-a-lowered-meter-starves-deliveries.md) | 3 | Once the meter is lowered, one client can starve others' deliveries | Fixed |
+| [Z4354](Z4354-forged-splices-hold-up-an-import.md) | 3 | A forged parcel's splices can hold up an import | Fixed |
 | [Z4400](Z4400-an-attack-fills-gateways.md) | 2 | At full size, an attack or one slow validator makes payments take many seconds | Partly fixed |
 | [Z4620](Z4620-another-devices-receipt.md) | 2 | A wallet that spares its read takes another device's receipt for its own | Fixed |
 | [Z4621](Z4621-a-closed-lane-pays-an-id-again.md) | 2 | After a false glance, a closed lane pays an id again | Fixed |

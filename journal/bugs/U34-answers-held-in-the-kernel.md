@@ -1,6 +1,6 @@
 # U34: Strangers hold a validator's answers in the kernel
 
-> 2027-01-09, `619b9194`. Rank 3. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
 ## How it showed
 
@@ -14,12 +14,13 @@ Only a stranger's receive buffer was limited.
 
 The kernel now takes only about 64 KB that it cannot send at once, as for a listed gateway.
 
-**What is left.** A stranger that first reads quickly, and then stops acknowledging, can still hold a whole congestion window. A fixed send buffer would end that, but would also cap a far indexer's rate. And a short request still draws a long answer.
+That left a stranger that first reads quickly, and then stops acknowledging, with a whole congestion window. A fixed send buffer would have capped a far indexer's rate.
+So [a write to a stranger now ends](../../crates/net/src/unacknowledged.rs) only once the kernel keeps under 256 KiB for it. Until then its answer is charged to a budget, and can be evicted as any stalled one is. A socket that is closed with more than that is reset, which frees it at once.
 
 ## What it cost
 
-A stranger's answers are written in smaller pieces. That was not measured.
+A stranger's answers are written in smaller pieces. After a long one, the next waits for up to a round trip, and a stream of short ones carries 256 KiB in a round trip. Neither was measured on a long link. Each write takes one more system call.
 
 ## Tests
 
-`the_kernel_keeps_little_for_a_stranger_that_does_not_read` in `net/tests/link.rs`. `the_kernel_keeps_little_for_a_stranger_that_stops_acknowledging` is expected to fail. It reads the buffer's limit, and does not fill it.
+`the_kernel_keeps_little_for_a_stranger_that_does_not_read` and `…that_stops_acknowledging`, in `net/tests/link.rs`. Without the fix, the second leaves 3.9 MB there.

@@ -1,6 +1,6 @@
 # Z12: A validator votes beyond its disk budget, by up to another budget
 
-> 2027-01-02, `7a62f61`. **Partly fixed.**
+> 2027-01-02, `7a62f61`. **Fixed,** for every budget that a real network accepts: see [the end](#the-room-for-catching-up-is-inside-the-budget).
 
 ## How it showed
 
@@ -53,3 +53,12 @@ An independent model read the real pruner beside the simulator's, and the defaul
 ## Since small budgets are refused
 
 A real network now refuses a budget of under 16 GiB, so no vote there goes beyond one. A validator that a checkpoint needs still settles beyond it, and that is all that is open.
+
+## The room for catching up is inside the budget
+
+A store used whatever its file system had, once a checkpoint needed it. Now a real budget counts as the size of the file system, whose last eighth was always kept for this. The separate sixteenth for votes, and their stop at 127/128, are gone.
+
+**It costs** a fifteenth of the ordinary room. The least default went from 17 GiB to 18 to make that up, on the same 20 GiB file system.
+And where [Z10](Z10-no-room-to-catch-up.md) needs more than the eighth, a large file system no longer ends the halt by itself. The operator must raise the budget, and reload. Nothing changes on the path of a payment.
+
+`so_it_does_if_only_a_larger_budget_would_let_a_checkpoint_come` and `settling_for_a_checkpoint_keeps_within_the_budget` failed without it. The first allows for one answer to a fetch, which its scale blows up. A unit test in `budget.rs` has the exact line. No real store of that size was filled.

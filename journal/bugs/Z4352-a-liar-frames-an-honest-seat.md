@@ -36,14 +36,20 @@ Liars cannot bring that silence about. Whoever can drop chosen messages inside a
 
 A liar that answers collectors with a false refusal is no longer named. Operators are then left with a guess ([L2](L2-spoiled-turns.md)).
 
-**No rule names every withholder, and no honest seat.** Take collector A, honest B, and seats C and D. A credit funds T, and A and B have it.
+Our first proof had an honest seat refuse T for want of a credit, and sign it later. [A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, refused it: the fourth option above forbids that history. This one uses no refusal, and nobody has judged it.
 
-1. C is honest, and lacks the credit, so it refuses T. D lies, and shows a rival. C gets the credit, and signs T for D, who springs the certificate.
-2. D is honest, and holds that rival. C lies: it refuses for want of the credit, and later signs and springs the certificate, through a stranger.
+**Claim. With one round of votes, no rule names every liar that spoils checkpoints, and no honest seat.** Take honest A, B and C, a seat D, and a sender that shows B a rival, and gets votes on T from A, C and D. It keeps the certificate, and springs it before a cut.
 
-With a stranger as the carrier in both, A and B get the same messages, and C and D each accuse the other. A bound on C's lag would tell them apart only if T waited longer than that, and the liar chooses when it is funded.
+1. **D lies.** From before its vote until after the cut, it ignores all that validators send it, by any path. Then it acts as if that had just come.
+2. **D is honest.** For that time, all messages between it and other validators are late. The sender's are not.
 
-[A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, refused this proof as written.
+D's vote must be given in 2. It has seen a valid transfer and no rival, and to wait for its peers' word first would be a second round.
+Every message that A, B, C and their operators get is the same in both, at the same time, and so is all that D can later show. So a rule names D in both or in neither. It can be played in every turn. Among more, `f` seats play D.
+
+The fourth option does not help, since D refuses nobody. It would only drive a liar from false refusals to this.
+
+**What it does not show.** Run 2 needs an honest seat whose links to its peers fail, while a stranger reaches it, and no honest gateway relays. Safety must hold then, and so must "never names an honest one". A rule may still report D as *out of reach*, and `lantern status` does.
+Nor does it show that L2 has no cure but naming.
 
 ## Tests
 

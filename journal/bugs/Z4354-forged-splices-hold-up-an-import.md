@@ -1,6 +1,6 @@
 # Z4354: A forged parcel's splices can hold up an import
 
-> 2027-01-10, `bea2f6a2`. **Open.**
+> 2027-01-10, `bea2f6a2`. **Fixed.**
 
 ## How it shows
 
@@ -9,10 +9,17 @@ By arithmetic, one of 32 MiB can name terabytes, or cost a million requests. By 
 
 It takes the right to write to that vault, as a liar that shares one has. No entry is taken that does not verify, and holes stay named.
 
-## What might mend it
+## The fix
 
-An honest parcel can come to a thousand times its size too. So the bound must be on the bytes that brought no new transfer, which only the indexer knows. A stretch of under 4 kB could simply be refused, since no writer makes one.
+Both readers ask [`Patience`](../../crates/vault/src/patience.rs) before they fetch. A parcel's splices may cost 512 MiB in vain, and each request counts for 64 KiB more. A splice is in vain unless its entry verifies, and is not a repeat within that parcel. A stretch of under 4 kB is refused, since no writer makes one.
+
+Our first thought was to count whatever brought no new transfer. But an honest parcel can hold gigabytes that the reader has from another validator, and then one entry that it lacks. That would have been lost.
+
+## What it cost
+
+Reading a network's remains verifies each spliced entry once more. If damage spoils hundreds of a parcel's largest splices, its later ones are not read either, and the parcel is named as damaged.
+A lying validator can still fill a parcel with sound certificates of its own making. It can make an honest writer do that too, in parcels a quarter as large.
 
 ## Tests
 
-[`forged_splices.rs`](../../crates/vault/tests/forged_splices.rs) is expected to fail.
+[`forged_splices.rs`](../../crates/vault/tests/forged_splices.rs). Its first test was expected to fail.

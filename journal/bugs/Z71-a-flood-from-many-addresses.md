@@ -40,3 +40,16 @@ To prefer older or richer accounts would do the same, since the flood's may be a
 U42, and what is left of J8, are cases of this.
 
 A model that [read the proof](../runs/second-readings-of-0.4.0.md#four-proofs) refused it, but for the 30 s: to serve accounts in turn would give a longer bound.
+
+## A narrower proof, which nobody has judged
+
+**Claim.** Let the network certify at most `C` transfers a second, and let `t` be any bound on a wait. Take any history of an honest account with no token. Whoever has `A > C·t` accounts and addresses with such a history can make an honest payment wait longer than `t`, under any rule.
+
+1. Each of the `A` sends one valid payment, at the same moment.
+2. At most `C·t` are certified within `t`, so some account X waits longer.
+3. Take the run in which X is honest, and the others are the attacker's. Every message is the same, so X waits as long.
+
+Fees, deposits, ages and puzzles only change what such a history costs. A new account's history is empty, so for those it costs only a reserve each, which is kept.
+
+**It proves a wait of `A / C`, and no more.** It does not excuse a longer wait behind fewer accounts that are used again and again. A gateway shares by address, and so gives an honest client a turn in each round of the flood's addresses, but not of its accounts.
+So "very many accounts and addresses" is a limit. A flood from many addresses with few accounts, below that count, is not shown to be one, and nor is a flood of connections.

@@ -12,7 +12,7 @@ from lib import Net, Shop, lantern, log, main, path, session, until
 
 
 def test():
-    net = Net(options=["--checkpoint-bytes", 131072], validator_settings=lambda text: text.replace("17408", "4"))
+    net = Net(options=["--checkpoint-bytes", 131072], validator_settings=lambda text: text.replace("18432", "4"))
     new = lib.LANTERN
     if not os.environ.get("CONTROL"):
         lib.LANTERN = os.environ["LANTERN_BASE_BIN"] + "/lantern"

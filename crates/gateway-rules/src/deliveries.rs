@@ -4,6 +4,9 @@
 //! delays batches and can push them out of the link's queue. An allowance for each client would not bound that, since
 //! addresses are cheap. So all deliveries share one rate, and clients share that by the byte (self-clocked fair
 //! queueing): a short receipt from a quiet client goes next, however many long ones wait.
+//!
+//! A validator meters what a gateway delivers, and serves whoever asks first. So while it refuses several clients, each of
+//! them tries only one receipt at a time, and a flood has no more chances than a single receipt.
 
 use super::{Client, ids::RequestId, tuning::deliveries as tuning};
 use lantern_core::RateLimit;
@@ -32,14 +35,22 @@ impl Deliveries {
         self.waiting.insert((*turn, id, bytes));
     }
 
-    /// The next delivery, if it may go `now` to a committee of this size.
-    pub fn pop(&mut self, now: Instant, validators: usize) -> Option<RequestId> {
+    /// The next delivery that is not held back, if it may go `now` to a committee of this size.
+    pub fn pop(
+        &mut self,
+        now: Instant,
+        validators: usize,
+        is_held: impl Fn(RequestId) -> bool,
+    ) -> Option<RequestId> {
         if !self.sent.allows(now, tuning::BURST) {
             return None;
         }
 
-        let (turn, id, bytes) = self.waiting.pop_first()?;
-        self.current = turn;
+        let (turn, id, bytes) = self
+            .waiting
+            .extract_if(.., |&(_, id, _)| !is_held(id))
+            .next()?;
+        self.current = self.current.max(turn);
 
         // A small committee is charged for more links than it has, which keeps each within its own rate.
         let fewest_links = tuning::ALL_BYTES_PER_MILLI / tuning::LINK_BYTES_PER_MILLI;

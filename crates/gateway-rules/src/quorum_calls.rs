@@ -178,6 +178,7 @@ impl QuorumCalls {
             first_sent,
             busy: BTreeSet::new(),
             is_long: false,
+            is_refused: false,
             turn: None,
             has_yielded: false,
             repeats: 0,
@@ -230,10 +231,16 @@ impl QuorumCalls {
     }
 
     fn hear_busy(&mut self, context: &Context, from: ValidatorId, id: RequestId) {
-        let call = self.open.get_mut(&id);
-        let Some(call) = call.filter(|call| subject(&call.request).is_some()) else {
+        let Some(call) = self.open.get_mut(&id) else {
             return;
         };
+        if matches!(call.request, Request::Deliver(_)) {
+            call.busy.insert(from);
+            call.is_refused |= call.busy.len() > context.network.faults();
+        }
+        if subject(&call.request).is_none() {
+            return;
+        }
         call.busy.insert(from);
         if let Some((_, busy)) = &mut call.turn {
             busy.insert(from);
@@ -383,7 +390,9 @@ impl QuorumCalls {
 
         self.take_long_turn(context);
         self.deliveries.retain(|id| self.open.contains_key(&id));
-        while let Some(id) = self.deliveries.pop(context.now, context.network.size()) {
+        let held = self.held_deliveries();
+        let is_held = |id| held.contains(&id);
+        while let Some(id) = (self.deliveries).pop(context.now, context.network.size(), is_held) {
             let call = self
                 .open
                 .get_mut(&id)
@@ -391,6 +400,19 @@ impl QuorumCalls {
             call.is_queued = false;
             call.ask_the_silent(context, id);
         }
+    }
+
+    /// If several clients have deliveries that were refused: all their calls, but the oldest such of each.
+    fn held_deliveries(&self) -> BTreeSet<RequestId> {
+        let refused = self.open.iter().rev().filter(|(_, call)| call.is_refused);
+        let mut oldest = BTreeMap::new();
+        oldest.extend(refused.map(|(id, call)| (call.client, id)));
+        if oldest.len() < 2 {
+            return BTreeSet::new();
+        }
+        let is_held =
+            |(id, call): &(&_, &QuorumCall)| oldest.get(&call.client).is_some_and(|it| it != id);
+        (self.open.iter().filter(is_held).map(|(id, _)| *id)).collect()
     }
 
     /// The committee has changed, so every caller must ask again.

@@ -191,7 +191,13 @@ async fn take_in(intake: &Arc<Intake>, vault: &Vault, name: &ParcelName) -> Read
     for splice in splices {
         intake.room().await;
         match splicer.entry(splice).await {
-            Ok(entry) => sound += intake.add_sound(Vec::from_iter(entry)).await,
+            Ok(None) => {}
+            Ok(Some(entry)) => {
+                if intake.add_sound(vec![entry]).await > 0 {
+                    sound += 1;
+                    splicer.patience.note_sound();
+                }
+            }
             Err(error) => tracing::debug!(parcel = %name, "cannot read what it refers to: {error}"),
         }
     }

@@ -11,6 +11,7 @@ use crate::{
     coding::StreamSample,
     records::{Allowance, RecordCounter},
     tcp_info,
+    unacknowledged::Unacknowledged,
 };
 use parking_lot::Mutex;
 use std::{
@@ -65,6 +66,17 @@ pub(crate) struct Socket {
     next_sample: Option<Instant>,
     samples: Samples,
     records: RecordCounter,
+    pub unacknowledged: Unacknowledged,
+}
+
+impl Drop for Socket {
+    /// The kernel would otherwise go on keeping an evicted stranger's bytes, for minutes.
+    fn drop(&mut self) {
+        if self.unacknowledged.is_too_much(&self.stream) {
+            let socket = socket2::SockRef::from(&self.stream);
+            socket.set_linger(Some(Duration::ZERO)).ok();
+        }
+    }
 }
 
 impl Socket {
@@ -80,6 +92,7 @@ impl Socket {
             next_sample: is_remote.then(Instant::now),
             samples: Samples::default(),
             records: RecordCounter::new(),
+            unacknowledged: Unacknowledged::default(),
         })
     }
 
@@ -150,7 +163,9 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+        let this = &mut *self;
+        ready!(this.unacknowledged.poll_little(&this.stream, context));
+        Pin::new(&mut this.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -176,6 +191,7 @@ async fn a_write_restarts_bbr_when_that_is_due_and_loses_no_bytes() {
         stream,
         next_restart: Some(Instant::now()),
         next_sample: None,
+        unacknowledged: Unacknowledged::default(),
         samples: Samples::default(),
     };
     socket.write_all(&[7]).await.unwrap();

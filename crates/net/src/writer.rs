@@ -5,7 +5,15 @@ use crate::{
     datagrams::{Datagrams, Ends},
     socket::{Samples, Stream},
 };
-use std::{convert::Infallible, future::pending, io::IoSlice, sync::Arc};
+use std::{
+    convert::Infallible,
+    future::pending,
+    io::IoSlice,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 use tokio::{
     io::{AsyncWriteExt as _, WriteHalf},
     time::{Instant, sleep_until},
@@ -17,20 +25,32 @@ pub struct Writer {
     /// The stream has heartbeats even while every frame goes in datagrams.
     heartbeat_at: Instant,
     pub(crate) samples: Samples,
+    awaits_acknowledgement: Arc<AtomicBool>,
     /// It has one of these two.
     pub(crate) ends: Option<Ends>,
     pub(crate) datagrams: Option<Arc<Datagrams>>,
 }
 
 impl Writer {
-    pub(crate) fn new(half: WriteHalf<Stream>, ends: Ends, samples: Samples) -> Self {
+    pub(crate) fn new(
+        half: WriteHalf<Stream>,
+        ends: Ends,
+        samples: Samples,
+        awaits_acknowledgement: Arc<AtomicBool>,
+    ) -> Self {
         Self {
             half,
             heartbeat_at: Instant::now() + HEARTBEAT_AFTER,
             samples,
+            awaits_acknowledgement,
             ends: Some(ends),
             datagrams: None,
         }
+    }
+
+    /// From now on a write ends only once the kernel keeps little that is not acknowledged. That is for a stranger.
+    pub fn await_acknowledgement(&self) {
+        self.awaits_acknowledgement.store(true, Relaxed);
     }
 
     /// Sends all that enters `queue`, and heartbeats between, until the connection fails.

@@ -327,15 +327,25 @@ async fn the_kernel_keeps_little_for_a_stranger_that_does_not_read() {
     assert!((1..512 << 10).contains(&taken), "it took {taken} bytes");
 }
 
-/// What is left of U34. What has been sent stays in this buffer until it is acknowledged.
+/// Bug U34. The send queue is not kept short here, so what the stranger leaves unread stands for what it has not acknowledged.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "the kernel may keep")]
 async fn the_kernel_keeps_little_for_a_stranger_that_stops_acknowledging() {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let _stranger = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await;
-    let socket = listener.accept().await.unwrap().0;
-    lantern_net::limit_strangers_window(&socket).unwrap();
-    let room = socket2::SockRef::from(&socket).send_buffer_size().unwrap();
-    assert!(room < 512 << 10, "the kernel may keep {room} bytes");
+    let (listener, dialer) = pair(1).await;
+    let (server, stranger) = tokio::join!(accept(&listener), dialer.connect());
+    let (mut writer, mut stranger) = (server.unwrap().writer, stranger.unwrap());
+    writer.await_acknowledgement();
+    let answer = [Frame::new(&vec![0_u8; 16 << 10])];
+
+    let (mut ended, patience) = (0, std::time::Duration::from_millis(300));
+    while let Ok(written) = tokio::time::timeout(patience, writer.write(&answer)).await {
+        written.unwrap();
+        ended += answer[0].size();
+    }
+    assert!(ended < 512 << 10, "the kernel may keep {ended} bytes");
+
+    // It goes on once the stranger does.
+    let read = async { while stranger.reader.next().await.unwrap().len() < 1 << 20 {} };
+    let long = [Frame::new(&vec![0_u8; 4 << 20])];
+    tokio::join!(writer.write(&long), read).0.unwrap();
 }

@@ -54,7 +54,7 @@ pub enum Error {
     Unusable(u64, lantern_store::Error),
     #[error(
         "disk_budget_mib is too small for this network: a burst could pass it, or checkpoints might never fit; set it to {0} or \
-         more, on a file system that is a seventh larger"
+         more, on a file system that holds it"
     )]
     SmallBudget(u64),
     #[error("cannot use the witness at {}: {}", .0.display(), .1)]

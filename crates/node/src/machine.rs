@@ -3,7 +3,7 @@
 use std::{fs::read_to_string, num::NonZeroU32, path::Path};
 
 /// The default disk budget of a small machine. It is ample for 150,000 transfers a second.
-pub(crate) const LEAST_DISK_BUDGET_MIB: NonZeroU32 = NonZeroU32::new(17 << 10).unwrap();
+pub(crate) const LEAST_DISK_BUDGET_MIB: NonZeroU32 = NonZeroU32::new(18 << 10).unwrap();
 /// That of the largest. It is as ample for a million.
 const GREATEST_DISK_BUDGET_MIB: u64 = 96 << 10;
 
@@ -75,5 +75,5 @@ fn the_memory_is_the_least_of_the_machines_and_of_every_group_above_the_process(
 fn the_default_budget_grows_with_the_memory_and_leaves_half_of_a_shared_disk() {
     let gib = |(memory, disk): (u64, u64)| disk_budget_mib(memory << 30, disk << 30).get() >> 10;
     let machines = [(0, 0), (32, 20), (32, 100), (16, 500), (512, 9_000)];
-    assert_eq!(machines.map(gib), [17, 17, 50, 48, 96]);
+    assert_eq!(machines.map(gib), [18, 18, 50, 48, 96]);
 }

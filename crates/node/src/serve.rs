@@ -157,6 +157,9 @@ async fn send(
         traffic,
         lookups,
     } = &connected.payer;
+    if connected.lane.class == Class::Stranger {
+        writer.await_acknowledgement();
+    }
     loop {
         let answers = &connected.answers;
         let write = writer.wait_for(answers.next()).await.unwrap_or_default();

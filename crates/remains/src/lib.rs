@@ -109,7 +109,7 @@ pub fn merge(
             (taken.refused.into_iter()).for_each(|invalid| unread.add_invalid(file, invalid));
             Ok(())
         };
-        (source.entries(|blob| states.names(blob), &mut unread, each))
+        (source.entries(network, |blob| states.names(blob), &mut unread, each))
             .with_context(|| name(&source.path))?;
         ensure!(
             may_be_ours || given.refused == 0,

@@ -9,12 +9,12 @@ use crate::{
 use anyhow::{Result, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use lantern_protocol::{
-    Checkpoint, Digest, Entry, Manifest, ProvedRoster, Receipt, api::RosterList, decode,
-    decode_chunk,
+    Checkpoint, Digest, Entry, Manifest, Network, ProvedRoster, Receipt, Verify as _,
+    api::RosterList, decode, decode_chunk,
 };
 use lantern_store::{LogRemains, snapshot_in};
 use lantern_validator_rules::Snapshot;
-use lantern_vault::Parcel;
+use lantern_vault::{Parcel, Patience};
 use serde::Deserialize as _;
 use serde_json::Value;
 use std::{
@@ -133,6 +133,7 @@ impl Source {
     /// accounted for with that.
     pub fn entries(
         &self,
+        network: &Network,
         is_of_a_checkpoint: impl Fn(&Digest) -> bool,
         unread: &mut UnreadList,
         mut each: impl FnMut(&Path, Entries, &mut UnreadList) -> Result<()>,
@@ -146,8 +147,13 @@ impl Source {
             let mut splices = Vec::new();
             let whole = parcel.entries(&mut splices).map(Result::ok).collect();
             each(path, whole, unread)?;
+            let mut patience = Patience::default();
             for splice in splices {
-                each(path, vec![splice.entry_beside(path)], unread)?;
+                let entry = splice.entry_beside(path, &mut patience);
+                if entry.as_ref().is_some_and(|it| it.verify(network).is_ok()) {
+                    patience.note_sound();
+                }
+                each(path, vec![entry], unread)?;
             }
         }
         for path in &self.others {

@@ -5,19 +5,19 @@
 //! but for a [`VotingReserve`] that payments may need. Nearer still, it stops settling too, and waits for a checkpoint.
 //!
 //! But that checkpoint may need this validator's signature, which it cannot give until it has caught up. So it settles again, *over
-//! budget*: at once if the others are too few to go on without it, and otherwise if no checkpoint comes in a turn. On a file system
-//! that is no larger than the budget, it stops early enough to leave room for that. No budget ever ends the process.
+//! budget*: at once if the others are too few to go on without it, and otherwise if no checkpoint comes in a turn. The last eighth
+//! of a real network's budget is kept for that, and the whole is never passed. No budget ever ends the process.
 //! One whose anchor is silent can sign nothing, so it stays full.
 //!
 //! No checkpoint frees what only a vault still needs. One that is full of that waits for the vault, unless payments need it.
 //!
 //! The margins are shares of the budget. A real network's is [large enough](DiskBudget::least) for them to hold whatever can come
-//! between two looks at the disk. A test network may have less, so as to fill quickly, and a burst can then pass it.
+//! between two looks at the disk. A test network may have less, so as to fill quickly. That is all for ordinary use, and can be passed.
 
 use crate::{
     disk::{DiskPressure, VotingReserve},
     tuning::{
-        budget::{ACCOUNT_BYTES, LARGE_BUDGET, PRIVATE_SHARE, SPARE_BYTES},
+        budget::{ACCOUNT_BYTES, LARGE_BUDGET, LEAST_ROOM, PRIVATE_SHARE, SPARE_BYTES},
         checkpoint::{DOWNLOAD_AT_LOG_PERCENT, PATIENT_TURNS},
     },
 };
@@ -79,6 +79,8 @@ pub struct DiskVerdict {
     pub awaits_vault: Option<bool>,
     /// Whether it can spare no room for a private snapshot, if that has changed.
     pub is_cramped_for_a_state: Option<bool>,
+    /// The room that is kept for catching up, if that has changed.
+    pub room_to_catch_up: Option<u64>,
 }
 
 /// One store's budget, for one load of its ledger.
@@ -88,6 +90,7 @@ pub struct DiskBudget {
     levels: (DiskPressure, VotingReserve),
     awaits_vault: bool,
     is_cramped_for_a_state: bool,
+    room_to_catch_up: u64,
     /// Since when the budget has been spent.
     spent_since: Option<Millis>,
 }
@@ -100,6 +103,7 @@ impl DiskBudget {
             levels: Default::default(),
             awaits_vault: false,
             is_cramped_for_a_state: false,
+            room_to_catch_up: u64::MAX,
             spent_since: None,
         }
     }
@@ -109,16 +113,13 @@ impl DiskBudget {
     pub fn least(parameters: &Parameters, accounts: u64) -> u64 {
         let log = (parameters.checkpoint_bytes / 100).saturating_mul(DOWNLOAD_AT_LOG_PERCENT + 100);
         let needed = log.saturating_add(2 * ACCOUNT_BYTES * accounts);
-        // Votes stop at fifteen sixteenths of the ordinary part.
+        // Settling stops a little short of the whole, and a sixteenth is for the voting reserve.
         LARGE_BUDGET.max((needed / (15 * 15)).saturating_mul(16 * 16))
     }
 
-    /// What an operator's `budget` leaves for ordinary use. A large one keeps a sixteenth back, as its voting reserve.
+    /// What an operator's `budget` leaves for ordinary use. A large one keeps an eighth back, to vote and to catch up in.
     pub fn ordinary_part(budget: u64) -> u64 {
-        match budget {
-            LARGE_BUDGET.. => budget - budget / 16,
-            _ => budget,
-        }
+        ordinary_limit(budget, u64::MAX)
     }
 
     /// What a store is pruned to. The margins are for what is written between two looks.
@@ -149,14 +150,17 @@ impl DiskBudget {
         let goes_over_at = (self.spent_since.zip(turns_before_going_over(demand)))
             .map(|(since, turns)| since + self.turn * turns);
         if goes_over_at.is_some_and(|at| now > at) {
-            pressure = pressure_within(available, needed).max(DiskPressure::OverBudget);
+            pressure = pressure_within(hard_limit(budget, available), needed)
+                .max(DiskPressure::OverBudget);
         }
 
         let levels = (pressure, voting_reserve(needed, budget, available));
         let awaits_vault = pressure == DiskPressure::Full && demand.is_vault_behind;
         let state = ACCOUNT_BYTES * usage.accounts;
         let is_cramped = Self::room_to_vote(budget, usage) < state * PRIVATE_SHARE;
+        let room_to_catch_up = LEAST_ROOM.max(budget.min(available) / 8);
         DiskVerdict {
+            room_to_catch_up: change(&mut self.room_to_catch_up, room_to_catch_up),
             is_cramped_for_a_state: change(&mut self.is_cramped_for_a_state, is_cramped),
             change: change(&mut self.levels, levels),
             awaits_vault: change(&mut self.awaits_vault, awaits_vault),
@@ -181,9 +185,18 @@ fn turns_before_going_over(demand: &DiskDemand) -> Option<u64> {
     }
 }
 
-/// What is for ordinary use. It leaves out the voting reserve, and an eighth of the file system for going over budget.
+/// What the store may never pass.
+fn hard_limit(budget: u64, available: u64) -> u64 {
+    match budget {
+        LARGE_BUDGET.. => budget.min(available),
+        _ => available,
+    }
+}
+
+/// What is for ordinary use. It leaves an eighth for the voting reserve, and for going over budget.
 fn ordinary_limit(budget: u64, available: u64) -> u64 {
-    DiskBudget::ordinary_part(budget).min(available - available / 8)
+    let most = hard_limit(budget, available);
+    budget.min(most - most / 8)
 }
 
 /// The pressure when `needed` of `limit` bytes are taken. The margins are for what is written between two looks, and by a checkpoint.
@@ -195,12 +208,11 @@ fn pressure_within(limit: u64, needed: u64) -> DiskPressure {
     }
 }
 
-/// Three quarters of the room beyond the ordinary limit are never voted away. A large budget is never voted past at all.
+/// Three quarters of the room beyond the ordinary limit are never voted away.
 fn voting_reserve(needed: u64, budget: u64, available: u64) -> VotingReserve {
     let ordinary = ordinary_limit(budget, available);
-    let beyond = available - ordinary;
+    let beyond = hard_limit(budget, available) - ordinary;
     match needed.saturating_sub(ordinary) {
-        _ if budget >= LARGE_BUDGET && needed > budget - budget / 128 => VotingReserve::Spent,
         over if over <= (beyond / 8).min(ordinary / 32) => VotingReserve::ForAll,
         over if over <= (beyond / 4).min(ordinary) => VotingReserve::ForCollectors,
         _ => VotingReserve::Spent,
@@ -265,7 +277,7 @@ mod tests {
             let verdict = rule.judge(0, gib << 30, &usage, &DiskDemand::default());
             verdict.is_cramped_for_a_state == Some(true)
         };
-        assert_eq!([17, 25].map(is_cramped), [true, false]);
+        assert_eq!([18, 27].map(is_cramped), [true, false]);
     }
 
     /// Z1092.
@@ -305,6 +317,14 @@ mod tests {
             });
             assert!(spent < budget - (100 << 20) && spent > full + (900 << 20));
         }
+    }
+
+    /// Z12.
+    #[test]
+    fn one_that_a_checkpoint_needs_stops_settling_within_a_real_budget() {
+        let budget = 17 << 30;
+        let stops = first(budget, 3 * budget, true, is_full);
+        assert!((budget - budget / 16..budget - (500 << 20)).contains(&stops));
     }
 
     #[test]

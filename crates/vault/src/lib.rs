@@ -13,6 +13,7 @@ mod address;
 mod listing;
 mod packer;
 mod parcel;
+mod patience;
 mod splice;
 mod splicer;
 mod transport;
@@ -20,6 +21,7 @@ mod transport;
 pub use address::VaultAddress;
 pub use packer::Packer;
 pub use parcel::Parcel;
+pub use patience::Patience;
 pub use splice::Splice;
 pub use splicer::Splicer;
 

@@ -9,7 +9,7 @@ use lantern_protocol::{Certificate, Digest, Entry, Header, Millis, ValidatorId, 
 use std::{collections::HashMap, sync::Arc};
 
 /// Receipts are compared in blocks of this size, and nothing smaller is worth a reader's request.
-const BLOCK_BYTES: usize = 4 << 10;
+pub(crate) const BLOCK_BYTES: usize = 4 << 10;
 
 /// The writer forgets all its blocks once it knows so many, which takes two minutes of the full load.
 const MAX_BLOCKS: usize = 1 << 16;

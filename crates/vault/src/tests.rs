@@ -175,7 +175,9 @@ async fn a_parcel_of_version_two_keeps_its_bytes_and_a_forged_one_reads_nothing_
             assert_eq!(parcel.entries(&mut splices).count(), 0);
         }
         let file = folder.path().join(name.to_string());
-        let beside = splices.remove(0).entry_beside(&file);
+        let beside = splices
+            .remove(0)
+            .entry_beside(&file, &mut Patience::default());
         let mut splicer = Splicer::new(&vault, &name);
         assert_eq!(
             splicer.entry(splices.remove(0)).await.ok().flatten(),

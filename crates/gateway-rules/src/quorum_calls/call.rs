@@ -36,6 +36,8 @@ pub(super) struct QuorumCall {
     /// Who has said that it is busy, since it was last asked. And whether more than `f` ever have.
     pub busy: BTreeSet<ValidatorId>,
     pub is_long: bool,
+    /// Whether it is a delivery that more than `f` have been too busy to take.
+    pub is_refused: bool,
     /// When its last turn began, and who has said since that it is busy.
     pub turn: Option<(Instant, BTreeSet<ValidatorId>)>,
     /// Whether a quorum has answered in that turn. It then waits for the rest without holding up other questions.

@@ -471,6 +471,45 @@ fn many_clients_that_deliver_a_long_receipt_neither_flood_the_links_nor_hold_up_
     assert!(world.effects.iter().any(is_answered));
 }
 
+/// Bug Z4353. A meter serves whoever asks first, so each client must ask as often as another.
+#[test]
+fn while_validators_refuse_deliveries_a_flood_has_no_more_tries_than_one_receipt() {
+    let mut world = paid();
+    let receipt = world.last.as_ref().unwrap().receipts().next().unwrap();
+    let receipt = receipt.verified(&world.network).unwrap();
+    let all = 0..world.validators.len();
+    world.cast(all.clone(), Role::Busy);
+    let tries = |world: &World| {
+        let requests = world.requests();
+        (requests.filter(|(_, request)| matches!(request, Request::Deliver(_)))).count()
+    };
+
+    let mut early = 0;
+    for ticket in 0..300 {
+        let (client, call) = (ticket.min(1), Call::Deliver(receipt.clone()));
+        world.input(
+            0,
+            Input::Call {
+                client,
+                ticket,
+                call,
+            },
+        );
+        world.run(10);
+        if ticket == 50 {
+            early = tries(&world);
+        }
+    }
+    let later = tries(&world) - early;
+    assert!((2..=12).contains(&later), "{later} tries");
+
+    // Nothing is held back once they take deliveries again.
+    world.cast(all, Role::Honest);
+    world.run(4_000);
+    let is_taken = |it: &&Effect| matches!(it, Effect::Answered { result: Ok(_), .. });
+    assert_eq!(world.effects.iter().filter(is_taken).count(), 300);
+}
+
 #[test]
 fn one_client_cannot_flood_every_validator_by_delivering_a_long_receipt_again_and_again() {
     let mut world = paid();

@@ -13,7 +13,7 @@ pub enum Role {
     Honest,
     /// Its link stays up, and it says nothing.
     Dark,
-    /// Sheds every batch.
+    /// Sheds every batch, and every delivery.
     Busy,
     /// It can expand no batch.
     Forgetful,
@@ -191,6 +191,7 @@ impl Scripted {
             Request::Certify(certificate) => self.settle(certificate).and(None),
             Request::Receipt(..) if self.role == Role::Hoarder => None,
             Request::Receipt(slot, _) => Some(self.receipt(slot)),
+            Request::Deliver(_) if self.role == Role::Busy => busy,
             Request::Deliver(_) if self.role == Role::Deaf => {
                 Some(Reply::Delivered(Delivery::Parked))
             }

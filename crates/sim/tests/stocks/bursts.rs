@@ -88,7 +88,7 @@ impl Scene {
         self.prove(senders, &hold_rivals)
     }
 
-    fn list(&mut self, victim: ValidatorId, receipts: Vec<Entry>) {
+    pub(super) fn list(&mut self, victim: ValidatorId, receipts: Vec<Entry>) {
         let mut feeds = self.feeds.lock().unwrap();
         let feed = feeds.entry((self.liars[0], victim)).or_default();
         for receipt in receipts {

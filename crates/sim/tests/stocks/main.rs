@@ -5,6 +5,7 @@
 //! A liar with a stock of receipts succeeds until it is shunned. That is bug L2: see `journal/bugs/L2-spoiled-turns.md`.
 
 mod bursts;
+mod filling;
 mod shunning;
 
 use lantern_protocol::{

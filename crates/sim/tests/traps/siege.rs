@@ -204,7 +204,6 @@ fn a_flood_at_one_gateway_lets_a_merchant_deliver() {
 
 /// Bug Z4353.
 #[test]
-#[should_panic(expected = "the merchant starves")]
 fn so_it_does_once_operators_have_lowered_the_meter() {
     deliver_beside_a_flood(4);
 }

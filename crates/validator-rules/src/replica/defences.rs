@@ -11,7 +11,10 @@ use crate::{
 };
 use lantern_protocol::{Entry, ValidatorId};
 use lantern_safety::Instant;
-use std::{collections::BTreeSet, num::NonZeroU16};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU16,
+};
 
 /// An operator's settings against attacks on checkpoints.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,19 +34,27 @@ impl Default for Defences {
     }
 }
 
-/// When what has been logged is paid for, in microseconds. Listed gateways have their own, so that strangers cannot use it up.
+/// When what has been logged is paid for, in microseconds. Each listed gateway has a meter, and all other callers have one.
 #[derive(Debug, Default)]
-pub(super) struct Meters {
-    gateways: u64,
-    others: u64,
-}
+pub(super) struct Meters(BTreeMap<Option<u16>, u64>);
 
 impl Meters {
     fn of(&mut self, source: Source) -> &mut u64 {
-        match source {
-            Source::Gateway(_) => &mut self.gateways,
-            Source::Validator(_) | Source::Stranger(_) => &mut self.others,
-        }
+        let gateway = match source {
+            Source::Gateway(gateway) => Some(gateway),
+            Source::Validator(_) | Source::Stranger(_) => None,
+        };
+        self.0.entry(gateway).or_default()
+    }
+
+    /// How many meters share the rate of `source`'s just `now`. The gateways that are in debt have equal parts of one.
+    fn sharers(&self, source: Source, now: u64) -> u64 {
+        let Source::Gateway(ours) = source else {
+            return 1;
+        };
+        let gateways = self.0.range(Some(0)..);
+        (gateways.filter(|&(&gateway, &paid_at)| gateway == Some(ours) || paid_at > now)).count()
+            as u64
     }
 }
 
@@ -60,15 +71,17 @@ impl Replica {
     /// Learns an entry, unless the meter of its caller has run out. Returns whether it held news.
     pub(super) fn learn_metered(&mut self, from: Source, entry: Entry) -> Option<bool> {
         let micros = |time: Instant| time.0 * 1_000;
-        if *self.meters.of(from) >= micros(self.now.steady + BURST) {
+        if *self.meters.of(from) >= micros(self.now.steady + BURST) || self.has_filled_its_share() {
             return None;
         }
 
         let (end, weight) = (self.safety.wal().end(), self.log_weight());
-        let is_news = self.learn(entry, None);
+        let is_news = self.learn_from_outside(entry, None);
         let records = self.safety.wal().end().0 - end.0;
         let deliveries = records + (self.log_weight() - weight) / BYTES_PER_DELIVERY;
-        let cost = deliveries * 1_000_000 / u64::from(self.defences.deliveries_per_s.get());
+        let sharers = self.meters.sharers(from, micros(self.now.steady));
+        let cost =
+            sharers * deliveries * 1_000_000 / u64::from(self.defences.deliveries_per_s.get());
         let paid_at = self.meters.of(from);
         *paid_at = micros(self.now.steady).max(*paid_at) + cost;
         Some(is_news)
