@@ -268,7 +268,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z192](Z192-a-reboot-halts-the-treasury.md) |  | After a reboot, the merchant service sends nothing until its operator resumes it | Fixed |
 | [Z193](Z193-an-instance-that-returns-alone.md) |  | A merchant instance that returns alone does not take over | Fixed |
 | [Z194](Z194-every-gateway-hides-a-payment.md) |  | If every gateway hides a payment from a busy shop, its invoice expires | Fixed |
-| [Z200](Z200-power-cuts-in-quick-succession.md) |  | Power cuts in quick succession leave no time to pay | Traced; a limit, if a second reader agrees |
+| [Z200](Z200-power-cuts-in-quick-succession.md) |  | Power cuts in quick succession leave no time to pay | Traced, and open |
 | [Z201](Z201-each-install-begins-the-doubt-again.md) |  | With checkpoints every few seconds, a rebooted validator may never vote | Fixed |
 | [Z205](Z205-a-link-that-closes-at-long-requests.md) |  | A link that is closed at each longer request keeps a validator behind | Fixed |
 | [Z217](Z217-tests-that-look-too-soon.md) |  | Tests of the demo and of the browser wallet looked too soon | Fixed |
@@ -526,7 +526,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U35](U35-risky-defaults.md) | 3 | some defaults carry risk | Not shown to be a bug |
 | [U36](U36-a-mass-reboot-beside-a-dark-validator.md) | 2 | with no anchors, a mass reboot beside one dark validator waits for operators | A limit |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
-| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | A limit, if a second reader agrees |
+| [U38](U38-more-than-f-lost-disks.md) | 2 | if more than `f` disks are lost at once, none recovers by itself | Open among `3f + 2` |
 | [U39](U39-a-partial-upgrade-strands-a-validator.md) | 2 | a partial upgrade from `8cf3c353` can strand a validator | Open |
 | [U40](U40-a-reboot-halts-the-treasury.md) | 3 | With its log in files, a reboot halts the treasury | Open |
 | [U41](U41-payouts-wait-for-a-write-off.md) | 3 | Payouts wait for an operator once an earlier one's receipt is gone | Open |
@@ -1052,7 +1052,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7341](Z7341-a-batch-waits-behind-a-tick.md) | 3 | The batch that wakes the rules waits behind a tick | Fixed |
 | [KN16](KN16-slower-than-0.2.0.md) | 3 | With its safe defaults, this release is slower than 0.2.0 among ten validators | Open |
 | [KN2](KN2-two-standbys-and-a-trust.md) | 1 | If two standbys start at once, a true `trust` can undo a takeover | Partly fixed |
-| [KN7](KN7-a-reboot-and-a-lost-disk-among-four.md) | 2 | One reboot and one lost disk among four wait for an operator, though all answer | A limit, if a second reader agrees |
+| [KN7](KN7-a-reboot-and-a-lost-disk-among-four.md) | 2 | One reboot and one lost disk among four wait for an operator, though all answer | A limit, with a checked proof |
 | [KN8](KN8-a-damaged-record-is-listed-and-never-served.md) | 2 | A damaged record from before a private snapshot may be listed and never served | Partly fixed |
 | [KN9](KN9-starved-validators-never-recovered.md) | 2 | With a fourteenth of a core for each validator, a network never recovered | Open |
 | [KN10](KN10-new-keys-delay-payments.md) | 2 | While 33 keys changed at full size, p99 was 21 s | Fixed |
@@ -1069,6 +1069,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7622](Z7622-a-slow-question-stops-other-accounts.md) | 2 | One deposit for which the hook times out stops other accounts' payments | Fixed |
 | [Z7624](Z7624-a-deposit-link-after-a-reference.md) | 3 | After `pay --reference`, that deposit link is refused for the same amount | Fixed |
 | [Z7560](Z7560-a-share-that-never-ends.md) | 2 | Finishing's share keeps a flood waiting for over 30 s | Fixed |
+| [Z7561](Z7561-a-slow-clock-reopens-a-turn.md) | 2 | A clock that goes back can let two drafts become final | Open |
 | [Z7121](Z7121-what-a-new-founding-still-forgets.md) | 1 | After founding again, a shop forgets its keys and holds, and so does a new folder | Partly fixed |
 | [Z7000](Z7000-two-snapshots-clear-each-other.md) | 1 | Two resumed snapshots clear each other | Partly fixed |
 | [Z7090](Z7090-an-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot whose anchor is silent clears one that has none | Fixed |

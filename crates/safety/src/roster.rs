@@ -27,7 +27,7 @@
 //!
 //! A liar can report any turn, and no count can tell it from the one honest witness of that turn. So a turn is closed only
 //! [as far as clocks have got](Safety::limit_closed_turn). That is the one place where this rests on them: a forgotten ballot could count in a
-//! later turn only if the clocks of `f + 1` honest validators had reached it, and all but `f` of the honest ones were now behind it.
+//! later turn only if the clocks of `f + 1` honest validators had reached it, and a quorum's, liars included, were now behind it (Z7561).
 //!
 //! # Why it cannot get stuck
 //!

@@ -388,3 +388,52 @@ fn a_draft_that_was_bound_on_fast_clocks_opens_once_they_are_set() {
     opens(&mut cluster, HONEST, &draft);
     open_next(&mut cluster, HONEST);
 }
+
+/// Validator 2's clock is `slow` throughout, and so is that of validator 0's new machine. Returns what the watch saw.
+fn drafts_change_beside_clocks_that_are(slow: i64) -> Vec<String> {
+    let mut cluster = network_of_four();
+    cluster.corrupt(LIAR, None);
+    let [x, y] = rivals(&cluster);
+    cluster.skew(2, -slow);
+    cluster.run(10 * TURN);
+    let pocketed = pocket_bond(&mut cluster, &x);
+    HONEST.iter().for_each(|&id| cluster.approve(id, None));
+    cluster.run(100);
+    cluster.heal();
+    cluster.skew(LIAR, -slow);
+    cluster.wipe(0);
+    cluster.skew(0, -slow);
+    cluster.start(0);
+    assert!(cluster.run_until(60_000, |it| it.is_voting(0)));
+    cluster.run(TURN);
+
+    cluster.run(TURN - cluster.time(0).wall % TURN + 50);
+    approve(&mut cluster, &[0, 2], &y);
+    let bond_of_y = |it: &Cluster| {
+        (it.provable_rosters().into_iter()).find(|it| it.roster == y.id() && it.step == Step::Back)
+    };
+    cluster.run_until(4 * TURN, |it| bond_of_y(it).is_some());
+    let show = |cluster: &mut Cluster, to: [ValidatorId; 2], bond| {
+        (to.into_iter()).for_each(|id| cluster.show_roster(LIAR, id, bond));
+        cluster.run(500);
+    };
+    if let Some(bond) = bond_of_y(&cluster) {
+        show(&mut cluster, [0, 2], bond);
+    }
+    approve(&mut cluster, &[1, 2], &x);
+    show(&mut cluster, [1, 2], pocketed);
+    let finals = cluster.provable_rosters().into_iter();
+    let finals = finals.filter(|it| it.step == Step::Commit);
+    let finals = std::collections::BTreeSet::from_iter(finals.map(|it| it.roster));
+    assert!(finals.len() < 2, "two drafts are final, at {slow} ms");
+    cluster.violations().to_vec()
+}
+
+/// Open bug Z7561.
+#[test]
+#[should_panic(expected = "two drafts are final, at 60000 ms")]
+fn a_slow_new_machine_beside_a_slow_peer_forks_no_roster() {
+    for slow in [0, 60_000] {
+        assert_eq!(drafts_change_beside_clocks_that_are(slow), [""; 0]);
+    }
+}
