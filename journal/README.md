@@ -204,6 +204,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Shipping it](decisions/releases.md) | Read first, write later: how a format changes while the network runs. The package, and what following the guides found. | Holds |
 | [The bytes of lives and lineups](decisions/lineup-formats.md) | The lineup of all zeros keeps the old bytes, and any other goes behind a mark. Five ways to carry one. | Holds |
 | [Short receipts](decisions/short-receipts.md) | BLS shares on demand, only for what has settled, with keys that nobody has agreed on. | Holds |
+| [One rule for pauses](decisions/one-rule-for-pauses.md) | After a pause, a validator waits for every peer that its log does not call dark. | Holds |
 | [Pulses](decisions/pulses.md) | How a wallet finds a near gateway, and tells a failed one from a slow network. | Holds |
 | [The wallet's own time](decisions/the-wallets-own-time.md) | The platform checks signatures first, and the read comes before the payer confirms. | Holds |
 | [Safe defaults](decisions/safe-defaults.md) | A setting that is left out never chooses the unsafe way. Vouches are off. | Holds |

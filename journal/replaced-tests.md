@@ -2310,6 +2310,14 @@ A model that made none of the changes [accepted it](runs/reading-the-changes-to-
 ## The earliest receipt that is left
 
 "Give the earliest receipt that is left" changed the last line of `the_earliest_receipt_is_that_of_a_quorum_…`. With two of four keeping a receipt it demanded 410, which is [Z5103](bugs/Z5103-earliest-denies-a-kept-receipt.md). It now demands their receipt, 410 when none keeps one, and the receipt that only the farthest keeps.
+## One rule for pauses
+
+In "End every pause by one rule". Nobody has judged these.
+
+- The liars of `traps/denials.rs` are honest code on old disks, and the tests rely on no position exposing them. That held by luck, and records of dark peers ended it. Their logs are now padded to their former length. Every assertion stays.
+- `a_wrapped_value_stays_shut_and_shows_only_its_length` quotes an index in the log, which three records of dark peers have moved from 5 to 8.
+- The model's flaws `RestartRenewsTouch` and `NoWitnessInTouch` are now `RestartForgetsTheWitness` and `DarkWitness`. The planted bugs of the deleted `touch.rs` are planted in what replaces it.
+
 ## The shop's last bugs
 
 In "Mend the shop's last wrong answers, stalls and pages". A model that made none of the changes [accepted them](runs/reading-the-changes-to-rosters-and-lives.md#changed-tests).

@@ -1078,6 +1078,13 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7445](Z7445-a-short-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot that has seen no pause clears one that has no anchor | Fixed |
 | [Z7480](Z7480-a-snapshot-sends-a-held-vote.md) | 1 | A resumed snapshot sends a vote that it held, after its seat has voted for a rival | Fixed |
 | [Z7482](Z7482-our-own-pause-counts-as-a-peers-silence.md) | 3 | A validator's own pause counts as a peer's silence | Fixed |
+| [Z7600](Z7600-two-paused-that-restart-wait-for-the-dark.md) | 2 | Two paused validators that restart wait for one that is long dark | Fixed |
+| [Z7601](Z7601-a-slow-anchor-stops-others.md) | 2 | One slow anchor stops others from coming back | Fixed |
+| [Z7602](Z7602-a-restart-forgets-the-witness.md) | 1 | A restart forgets the witness, and two snapshots spend twice | Fixed |
+| [Z7603](Z7603-an-outage-keeps-a-dead-peer-awaited.md) | 2 | An outage keeps a dead peer awaited | Open |
+| [Z7604](Z7604-a-clock-step-voids-a-word.md) | 2 | A step of the clock voids an operator's word | Fixed |
+| [Z7730](Z7730-a-snapshot-reuses-its-ids.md) | 1 | A relay replays the answers that cleared a snapshot's original | Fixed |
+| [Z7731](Z7731-a-relay-keeps-a-dead-peer-awaited.md) | 2 | A relay that repeats an answer keeps a dead validator awaited | Fixed |
 | [Z7001](Z7001-a-crash-loop-uses-up-a-keys-lives.md) | 3 | After about 2,900 kills in one recovery, a key has no lives left, and nothing says so | Fixed |
 | [Z7002](Z7002-a-snapshot-answers-from-its-old-ledger.md) | 3 | A resumed snapshot of memory gives old balances, unsigned, until it has reached its peers | Fixed |
 | [KN1](KN1-more-than-f-old-disks.md) | 2 | More than `f` old disks that start at once look like a reboot | Fixed for restored files |

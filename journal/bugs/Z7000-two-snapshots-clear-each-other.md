@@ -28,6 +28,9 @@ Validators with no anchors that are paused for 8 s together, or whose clocks jum
 **`3086098d` reopened a part, to end [Z7091](Z7091-two-pauses-beside-f-dark.md)'s halt. It takes no liar.** C has been down for 10 s when A and B are snapshotted. C returns, and A, B and C pay while D is cut off. C is cut off, and A and B go back. They were not in touch with C, so they do not wait for it, and the slot is spent again.
 To those in reach, that looks like two plain pauses beside a dark validator, after which payments must go on. Anchors avoid it.
 
+Since [one rule for pauses](../decisions/one-rule-for-pauses.md), it takes exactly this. Over `f` go back or lie. Every signer that remembers is silent afterwards, and was *dark* to one snapshot as that was taken.
+So it had been silent to that store for 10 s while a quorum answered, or ever since the founding, and had not answered since, whatever restarts came between. Or that snapshot is from between `lantern trust` and the next vote, which makes the word false.
+
 [V1a](V1a-a-witness-vouches-for-an-old-disk.md): liars can clear a snapshot, and so can peers that all missed the payment. A snapshot that is killed before it has logged its pause is an exact image. Peers on 0.3.0 still answer as voters.
 
 ## Tests

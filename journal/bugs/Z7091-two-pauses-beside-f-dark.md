@@ -27,6 +27,8 @@ A paused voter now also resumes once **every peer that it was in touch with befo
 | Nothing that is heard after a pause counts until peers have cleared it | A second pause would else drop the witness |
 | It outlives a load of the store, and not a restart | No format changes. One that restarts meanwhile waits for the others to resume |
 
+That bred four bugs, and [one rule for pauses](../decisions/one-rule-for-pauses.md) has replaced it. The log now says which peers are dark, and all others must answer.
+
 ## What it gives up
 
 Over `f` snapshots and liars together can clear each other, if every signer that remembers was silent to one snapshot for 10 s before it was taken, and is silent again once it is resumed.
@@ -34,9 +36,9 @@ No design that resumes after plain pauses beside dark validators can do better. 
 
 ## What is left
 
-A peer that dies during the pause or in the 10 s before, or a liar that falls silent then, still stops payments as above. One that dies as the pause begins looks exactly like Z7000's witness, and a second receipt is worse. `/ready` says what it waits for, and names `lantern trust`.
+A silent peer that is not yet dark still stops payments as above. It died during the pause, or a quorum has answered for under 10 s since: see [Z7603](Z7603-an-outage-keeps-a-dead-peer-awaited.md). So does a liar that answers all but surveys. One that dies as the pause begins looks exactly like Z7000's witness, and a second receipt is worse. `/ready` says what it waits for, and names `lantern trust`.
 
 ## Tests
 
-In [`traps/pauses.rs`](../../crates/sim/tests/traps/pauses.rs): `any_number_that_were_paused_beside_f_long_dark_resume`, and `a_second_pause_or_being_cut_off_drops_no_witness`. The planted bugs are `a-snapshot-waits-for-nobody-in-touch` and `a-snapshot-renews-whom-it-is-in-touch-with`.
-`two_that_were_paused_beside_f_dark_resume` shows what is left, and is expected to fail. [The model](../../crates/model/src/snapshots.rs) has the rule, and shows what it gives up as `NoWitnessInTouch`.
+In [`traps/pauses.rs`](../../crates/sim/tests/traps/pauses.rs): `any_number_that_were_paused_beside_f_long_dark_resume`, and `a_second_pause_or_being_cut_off_drops_no_witness`. The planted bugs are `a-snapshot-waits-for-no-witness` and `a-peer-darkens-in-a-pause`.
+`two_that_were_paused_beside_f_dark_resume` shows what is left, and is expected to fail. [The model](../../crates/model/src/snapshots.rs) has the rule, and shows what it gives up as `DarkWitness`.

@@ -21,7 +21,7 @@ The other answers that give a stage, a report and a survey with claims, already 
 
 ## What it cost
 
-An anchored validator's answer to a survey takes one round of its anchor. While that anchor has been silent for 1.5 s, it counts as paused in [Z7091](Z7091-two-pauses-beside-f-dark.md), though it was not. It cannot vote then either. Nothing was added to a payment's path.
+An anchored validator's answer to a survey takes one round of its anchor. While that anchor is down, it counts as paused in [Z7091](Z7091-two-pauses-beside-f-dark.md), though it was not. We first took 1.5 s of silence for that, and wrote that it could not vote then either. That was false: [Z7601](Z7601-a-slow-anchor-stops-others.md). Nothing was added to a payment's path.
 
 ## What is left
 

@@ -22,4 +22,4 @@ A peer that dies during one pause is still waited for if more are paused togethe
 
 ## Tests
 
-`our_own_pause_is_no_silence_of_a_witness`, in [`traps/pauses.rs`](../../crates/sim/tests/traps/pauses.rs), with the planted bug `a-pause-is-a-peers-silence`.
+`our_own_pause_is_no_silence_of_a_witness`, in [`traps/pauses.rs`](../../crates/sim/tests/traps/pauses.rs), with the planted bug `a-pause-is-a-peers-silence`. [One rule for pauses](../decisions/one-rule-for-pauses.md) has since replaced this fix.

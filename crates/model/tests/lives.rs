@@ -89,8 +89,11 @@ fn snapshots_do_not_clear_each_other_unless_liars_help() {
         AnswersAsAVoter,
         RestartEndsThePause,
         Liars,
-        RestartRenewsTouch,
-        NoWitnessInTouch,
+        RestartForgetsTheWitness,
+        DarkensInAPause,
+        ReusesIds,
+        DarkWitness,
+        FalseWord,
     ] {
         breaks(flaw, Case(4, Some(flaw)).attack());
     }

@@ -1,6 +1,6 @@
 //! What an operator is shown of a validator's life, and of why it waits for one.
 
-use lantern_protocol::{Millis, Network, wire::LifeStage};
+use lantern_protocol::{Millis, Network, ValidatorId, wire::LifeStage};
 use lantern_validator_rules::{Validator, reports_needed};
 use serde::Serialize;
 
@@ -32,8 +32,9 @@ impl LifeView {
             has_lives_left: safety.has_lives_left(),
             claims_in_vain: safety.claims_in_vain(),
             is_superseded: safety.is_superseded(),
-            was_paused: !safety.wal().is_anchored()
-                && safety.stage_for_peers() < safety.life_stage(),
+            awaited: safety.is_paused().then(|| safety.awaited_peers()),
+            has_quorum: safety.has_quorum_answered(),
+            has_denials: safety.has_denials(),
             voters: validator.voting_peers(),
             needed: reports_needed(network),
             with_word: network.quorum() - 1,
@@ -59,8 +60,11 @@ struct Wait {
     claims_in_vain: usize,
     /// Whether another process has claimed its seat.
     is_superseded: bool,
-    /// Whether only peers can show that it is no snapshot.
-    was_paused: bool,
+    /// If only peers can show that it is no snapshot: those that it has yet to hear.
+    awaited: Option<Vec<ValidatorId>>,
+    /// Whether a quorum has answered since its start or a pause, and whether those answers are enough for a whole store.
+    has_quorum: bool,
+    has_denials: bool,
     /// How many others vote, how many it needs, and how many it needs with its operator's word.
     voters: usize,
     needed: usize,
@@ -72,13 +76,7 @@ impl Wait {
         let Self { voters, needed, .. } = self;
         let short = format!("it needs a new life, and only {voters} other validators vote");
         Some(match self.stage {
-            LifeStage::Restarting | LifeStage::Voting if self.was_paused => {
-                "it was paused, and asks its peers whether it is an old snapshot. If several were paused, all that it heard \
-                 before must answer. If one will not return, and this machine has certainly not gone back, stop it, run `lantern trust`, \
-                 and start it"
-                    .into()
-            }
-            LifeStage::Restarting | LifeStage::Voting => return None,
+            LifeStage::Restarting | LifeStage::Voting => return self.explain_whole_store(),
             _ if !self.has_claimed && !self.has_lives_left => {
                 "it needs a new life, and its key has none left. Give the seat a new key: see docs/rosters.md".into()
             }
@@ -110,6 +108,26 @@ impl Wait {
             ),
         })
     }
+
+    fn explain_whole_store(&self) -> Option<String> {
+        let paused =
+            "it was paused or its clock jumped, so it asks its peers whether it is an old snapshot";
+        Some(match &self.awaited {
+            Some(_) if !self.has_quorum => {
+                format!("{paused}. Fewer answer than a payment needs, so bring the others back")
+            }
+            Some(awaited) => format!(
+                "{paused}. Too few of those that answer are sure of their own stores, so it waits for the validators {awaited:?} too. \
+                 If one will not return, and this machine has certainly not gone back, stop it, run `lantern trust`, and start it"
+            ),
+            None if self.stage == LifeStage::Restarting && self.has_quorum && !self.has_denials => {
+                "its store is whole, but too few peers can say that no other process has taken its seat. The rest are silent, were \
+                 paused, doubt their disks, or cannot reach their anchors. Bring one back, or see what its own /ready says"
+                    .into()
+            }
+            None => return None,
+        })
+    }
 }
 
 #[test]
@@ -123,7 +141,9 @@ fn only_a_doubter_that_is_short_of_voters_is_told_to_vouch() {
             has_lives_left: true,
             claims_in_vain: 0,
             is_superseded: false,
-            was_paused: false,
+            awaited: None,
+            has_quorum: false,
+            has_denials: false,
             voters,
             needed,
             with_word,
@@ -145,12 +165,28 @@ fn so_is_one_that_waits_after_a_pause() {
         has_lives_left: true,
         claims_in_vain: 0,
         is_superseded: false,
-        was_paused: true,
+        awaited: Some(vec![5]),
+        has_quorum: true,
+        has_denials: false,
         voters: 3,
         needed: 5,
         with_word: 4,
     };
     assert!(wait.explain().unwrap().contains("lantern trust"));
+    assert!(wait.explain().unwrap().contains("validators [5]"));
+
+    let cut_off = Wait {
+        has_quorum: false,
+        ..wait
+    };
+    assert!(!cut_off.explain().unwrap().contains("lantern trust"));
+    let restarts = Wait {
+        stage: LifeStage::Restarting,
+        awaited: None,
+        has_quorum: true,
+        ..cut_off
+    };
+    assert!(restarts.explain().unwrap().contains("too few peers"));
 }
 
 /// Bug Z7001.
@@ -162,7 +198,9 @@ fn a_key_that_is_short_of_lives_says_so() {
         has_lives_left,
         claims_in_vain: 300,
         is_superseded: false,
-        was_paused: false,
+        awaited: None,
+        has_quorum: false,
+        has_denials: false,
         voters: 3,
         needed: 3,
         with_word: 2,

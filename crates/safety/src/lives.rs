@@ -9,6 +9,7 @@
 //! 3. It *lodges* that claim with its peers, who raise their floors. Each then *reports* its locks and its floors (`report.rs`).
 //! 4. It takes those on, and is *admitted* once it has enough reports (`admission.rs`).
 //! 5. A seat's new key is one more life (`keys.rs`).
+//! 6. A process that was paused may be a snapshot, and asks its peers before it goes on (`pauses.rs`).
 //!
 //! # Why that is safe
 //!
@@ -39,6 +40,7 @@ mod floors;
 mod keeper;
 mod keys;
 mod own;
+mod pauses;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -54,6 +56,7 @@ pub(crate) struct Lives {
     floors: floors::Floors,
     own: own::Own,
     admission: admission::Admission,
+    pauses: pauses::Pauses,
 }
 
 impl Lives {
@@ -66,10 +69,11 @@ impl Lives {
 }
 
 impl Safety {
-    /// Logs the floors and the life again, before their records are pruned.
+    /// Logs the floors, the life and the dark peers again, before their records are pruned.
     pub(crate) fn relog_lives(&mut self) {
         let floors = [self.replaced_floors(), self.floors().0].concat();
         self.wal.append(Record::Floors(floors));
         self.log_life();
+        self.relog_dark();
     }
 }

@@ -6,7 +6,7 @@ pub enum Word {
     /// Nothing.
     #[default]
     None,
-    /// This disk has not gone back, and no earlier copy of it will ever start.
+    /// This disk has not gone back, and no copy or snapshot from before its next vote will ever start.
     Disk,
     /// Nor has any other process voted with the key, and none that has run with it will run again.
     Alone,

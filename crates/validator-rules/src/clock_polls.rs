@@ -40,6 +40,11 @@ impl ClockPolls {
         }
     }
 
+    /// Whether the questions with this `id` were asked so lately that an answer shows its sender to be alive.
+    pub fn is_recent(&self, id: u64, now: Instant) -> bool {
+        (self.0.iter()).any(|&(asked, at)| asked == id && now < at + CLOCK_INTERVAL)
+    }
+
     pub fn on_status(&self, replica: &mut Replica, peer: ValidatorId, id: u64, status: &Status) {
         if let Some(&(_, asked_at)) = self.0.iter().find(|(asked, _)| *asked == id) {
             replica.on_peer_clock(peer, WallTime(status.clock), asked_at);

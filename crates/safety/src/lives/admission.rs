@@ -9,12 +9,7 @@
 //! A whole store needs no report. It only hears from `n - f - 1` peers that they know of no higher claim, and so does an anchored
 //! process after a break in its hold on the row. That keeps a process that has been replaced from giving void votes.
 //!
-//! With no anchor, a long *pause* is a break, since a resumed snapshot of memory looks like one. Until peers have answered, the process
-//! signs nothing, and answers as one that doubts, so that snapshots cannot clear each other. A restart changes none of that. Any peer
-//! that has followed its log further then exposes it. A claim that is not yet admitted ends at a pause, as at a restart.
-//! Processes that were paused together must not wait for a dark peer. So it is also enough that all answer with whom it was *in touch*
-//! before the pause, if those make a quorum. That misses only a witness that was silent both before and after, as a dark one is.
-//! With an anchor, no clock is needed. It answers a survey as one that doubts, unless that has confirmed a round since the question came.
+//! With no anchor, a long pause is a break, which `pauses.rs` ends. A claim that is not yet admitted ends at a pause, as at a restart.
 //!
 //! # Why b and c are safe
 //!
@@ -28,7 +23,7 @@
 //!
 //! A restore from backups can impair any number of seats at once. But its files show that they are copies, so it is denied b.
 
-use crate::{Adopted, ImpossibleLock, Instant, Now, Pending, Safety};
+use crate::{Adopted, ImpossibleLock, Instant, Now, Safety};
 use lantern_protocol::{
     Life, Lineup, Network, Position, Signed, Slot, ValidatorId,
     wire::{Claims, LifeReport, LifeStage, Request, Survey},
@@ -53,10 +48,6 @@ pub(super) struct Admission {
     denials: BTreeMap<ValidatorId, Option<Life>>,
     /// Whether there has been a break, and too few of those since.
     is_after_break: bool,
-    /// If that was a pause: the end of the durable log by then.
-    paused_at: Option<Position>,
-    /// And the peers that it was in touch with before.
-    in_touch: Vec<ValidatorId>,
 }
 
 impl Admission {
@@ -218,11 +209,10 @@ impl Safety {
             life.take_if(|life| *life < shown.life(peer));
         }
         // What a voter held must not leave if this has ended its life. Any other process must go on, to outbid that claim.
-        if self.has_denials() && !(was_admitted && self.is_superseded()) {
+        let is_cleared = self.has_denials() || self.have_all_but_the_dark_answered();
+        if is_cleared && !(was_admitted && self.is_superseded()) {
             self.lives.admission.is_after_break = false;
-            if self.lives.admission.paused_at.take().is_some() {
-                self.log_end_of_pause();
-            }
+            self.end_pause();
         }
 
         let is_current = survey.is_lodged && lodging.round > 0 && *lodging == self.lodging();
@@ -242,56 +232,24 @@ impl Safety {
         let denials = &self.lives.admission.denials;
         let (network, sure) = (&self.network, denials.values().flatten().count());
         let meets_reporters = sure + reports_needed(network) >= network.size() + network.faults();
-        (meets_reporters && denials.len() + 1 >= network.quorum())
-            || denials.len() + 1 == network.size()
-            || self.have_all_in_touch_answered()
+        (meets_reporters && self.has_quorum_answered()) || denials.len() + 1 == network.size()
     }
 
-    fn have_all_in_touch_answered(&self) -> bool {
-        let Admission {
-            denials, in_touch, ..
-        } = &self.lives.admission;
-        self.paused_at().is_some()
-            && self.life_stage() == LifeStage::Voting
-            && in_touch.len() + 1 >= self.network.quorum()
-            && in_touch.iter().all(|peer| denials.contains_key(peer))
+    /// Whether those that have answered since its start, or the last break, make a quorum with it.
+    pub fn has_quorum_answered(&self) -> bool {
+        self.lives.admission.denials.len() + 1 >= self.network.quorum()
     }
 
-    /// Its hold on the anchor has had a break, or it has none and was paused. No vote leaves until it [has denials](Self::has_denials) again.
-    ///
-    /// `in_touch` are the peers that it last heard. Nothing that it has heard since an unanswered pause may change those.
-    pub fn await_denials(&mut self, now: Now, in_touch: Vec<ValidatorId>) {
-        let end = (!self.wal.is_anchored()).then(|| self.synced_position());
+    pub(super) fn has_answered(&self, peer: ValidatorId) -> bool {
+        self.lives.admission.denials.contains_key(&peer)
+    }
+
+    /// Its hold on the anchor has had a break, or it has none and was paused. No vote leaves until enough peers have answered again.
+    pub fn await_denials(&mut self, now: Now) {
         let admission = &mut self.lives.admission;
         (admission.is_after_break, admission.denials) = (true, BTreeMap::new());
-        admission.paused_at = admission.paused_at.or(end);
-        admission.in_touch = in_touch;
-        if end.is_some() {
-            self.log_pause();
-            self.part_from_original(now);
-        }
-    }
-
-    /// Where its log ended at a pause, if it may be a snapshot from then.
-    pub(crate) fn paused_at(&self) -> Option<Position> {
-        self.lives.admission.paused_at
-    }
-
-    /// The stage that it gives in a survey or a report. One that may be a snapshot vouches for nothing.
-    pub fn stage_for_peers(&self) -> LifeStage {
-        let stage = self.life_stage();
-        let was_paused = stage == LifeStage::Restarting && self.recovery.state.was_paused();
-        match was_paused || self.paused_at().is_some() {
-            true => stage.min(LifeStage::Doubting),
-            false => stage,
-        }
-    }
-
-    /// The same, for a survey that does not wait for the log. `asked` was held when its question came.
-    pub fn stage_at_once(&self, asked: &Pending<()>) -> LifeStage {
-        match self.wal.awaits_anchor(asked) {
-            true => self.stage_for_peers().min(LifeStage::Doubting),
-            false => self.stage_for_peers(),
+        if !self.wal.is_anchored() {
+            self.begin_pause(now);
         }
     }
 

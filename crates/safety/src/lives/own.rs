@@ -129,6 +129,11 @@ impl Safety {
         self.life_stage() >= LifeStage::Restarting
     }
 
+    /// Whether it has its operator's word, and has yet to vote.
+    pub(super) fn starts_on_a_word(&self) -> bool {
+        self.lives.own.word != Word::None && self.phase() != Phase::Voting
+    }
+
     fn admitted_life(&self) -> Life {
         (self.lives.own.state.admitted.as_ref()).map_or(Life::ZERO, |claim| claim.statement)
     }
@@ -182,6 +187,7 @@ impl Safety {
         if is_new && self.is_admitted() {
             self.lives.own.state.keeper = self.present_keeper();
             self.log_life();
+            self.note_all_dark();
         }
     }
 

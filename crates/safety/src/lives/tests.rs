@@ -259,7 +259,7 @@ fn a_pause_ends_a_claim_and_two_snapshots_then_draw_different_lives() {
     let resume_at = |wall| {
         let mut safety = claiming(Lost);
         let (steady, wall) = (Instant::ZERO, WallTime(wall));
-        safety.await_denials(Now { steady, wall }, Vec::new());
+        safety.await_denials(Now { steady, wall });
         assert_eq!(safety.life(), None);
         safety.claim_life();
         safety.life().unwrap()

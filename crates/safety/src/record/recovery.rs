@@ -57,6 +57,10 @@ impl RecoveryState {
         self.pause = PAUSED;
     }
 
+    pub(crate) fn note_end_of_pause(&mut self) {
+        self.pause = 0;
+    }
+
     /// Whether it may be a snapshot, about which too few peers have answered.
     pub(crate) fn was_paused(&self) -> bool {
         self.is_restarting() && self.pause == PAUSED

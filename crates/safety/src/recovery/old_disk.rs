@@ -26,7 +26,11 @@ impl Safety {
 
     /// Peers have answered since the pause.
     pub(crate) fn log_end_of_pause(&mut self) {
-        if self.joined_at().is_some() && self.recovery.state.end_at_restart.take().is_some() {
+        let has_joined = self.joined_at().is_some();
+        let state = &mut self.recovery.state;
+        if state.is_restarting() {
+            state.note_end_of_pause();
+            state.end_at_restart.take_if(|_| has_joined);
             self.recovery.resumed_at = Some(self.log_recovery_state());
         }
     }

@@ -50,7 +50,7 @@ fn a_wrapped_value_stays_shut_and_shows_only_its_length() {
 
     assert!(!node.safety.wal().is_durable(&pending));
     assert_eq!(pending.encoded_len(), 6);
-    assert_eq!(format!("{pending:?}"), "Pending(5)");
+    assert_eq!(format!("{pending:?}"), "Pending(8)");
     assert_eq!(node.open(pending), (Some(77), 5));
 }
 

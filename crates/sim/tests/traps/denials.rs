@@ -30,7 +30,9 @@ fn takeover(cluster: &mut Cluster, disks: [MemoryDisk; 2]) -> (Sleeper, Party) {
     assert!(votes_for(cluster, 0, SHOP));
     // What waits for validator 2 is lost.
     cluster.resume_snapshot(2, cluster.disk(2).clone());
-    for (liar, disk) in LIARS.into_iter().zip(disks) {
+    for (liar, mut disk) in LIARS.into_iter().zip(disks) {
+        // No position that a liar has signed makes it recover.
+        disk.pad_to(cluster.disk(liar).end());
         cluster.resume_snapshot(liar, disk);
     }
     (sleeper, standby)

@@ -21,7 +21,7 @@ use super::{
 use effects::{EffectQueue, Outgoing, Size};
 use lantern_core::{LONGEST_WAIT, SILENT_AFTER};
 use lantern_protocol::{
-    Signed, ValidatorId, decode,
+    Digest, Signed, ValidatorId, decode, encode,
     wire::{
         RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestError, RequestFrame,
         VoteRefusal,
@@ -117,7 +117,12 @@ impl Net {
     }
 
     pub fn is_anchor_silent(&self, replica: &Replica) -> bool {
-        let is_long_ago = |since| replica.now().steady >= since + SILENCE;
+        self.has_anchor_kept(SILENCE, replica)
+    }
+
+    /// Whether it has an anchor that has confirmed no round for this `silence`.
+    pub fn has_anchor_kept(&self, silence: Duration, replica: &Replica) -> bool {
+        let is_long_ago = |since| replica.now().steady >= since + silence;
         replica.safety().wal().is_anchored() && self.unconfirmed_since.is_some_and(is_long_ago)
     }
 
@@ -142,6 +147,13 @@ impl Net {
     pub fn new_id(&mut self) -> u64 {
         self.last_id = self.last_id.wrapping_add(1);
         self.last_id
+    }
+
+    /// It may be a snapshot, whose original went on to use the next ids. A relay could have kept the answers to those.
+    pub fn renew_ids(&mut self, replica: &Replica) {
+        let seed = (self.last_id, replica.now().steady.0, replica.own_clock().0);
+        let Digest(hash) = Digest::of(&[b"ids", &encode(&seed)]);
+        self.last_id = u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"));
     }
 
     /// `peer` has answered the request with this `id` on its own link.

@@ -49,10 +49,17 @@ impl Replica {
         self.safety.resume_life(kept);
     }
 
-    pub fn await_denials(&mut self, in_touch: Vec<ValidatorId>) {
+    pub fn await_denials(&mut self) {
         let wall = self.own_clock();
-        self.safety
-            .await_denials(Now { wall, ..self.now }, in_touch);
+        self.safety.await_denials(Now { wall, ..self.now });
+    }
+
+    pub fn note_dark(&mut self, peer: ValidatorId) {
+        self.safety.note_dark(peer);
+    }
+
+    pub fn note_heard(&mut self, peer: ValidatorId) {
+        self.safety.note_heard(peer);
     }
 
     pub fn begin_round_among(&mut self, members: BTreeMap<ValidatorId, Option<Signed<Life>>>) {
