@@ -44,4 +44,6 @@ A record of 17 bytes at each change, and two for each peer at the founding. An a
 
 A log's word can be stale. A peer that was dark at a stop, or before a spell on 0.3.0, is dark at the next start until it answers. So is every peer at the first start of a store that 0.3.0 never opened. A store that comes from 0.3.0 calls nobody dark for its first 10 s.
 
+`freeze` was played with a debug build on an overloaded machine, so its limits of speed were missed, and say nothing. Payments resumed in a second, and every promise held. That was also so with a pause of 10 s, which all three noticed.
+
 [The model](../../crates/model/src/snapshots.rs) checks the count among four to seven, and that each way of losing the witness breaks it. It has no time, so [the simulator](../../crates/sim/tests/traps/silences.rs) checks who becomes dark.
