@@ -1,6 +1,6 @@
 # One rule for pauses
 
-> 2027-01-10, `7632d766`.
+> 2027-01-10, `7632d766`. **Holds.**
 
 ## The problem
 
