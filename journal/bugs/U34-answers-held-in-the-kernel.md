@@ -21,6 +21,9 @@ So [a write to a stranger now ends](../../crates/net/src/unacknowledged.rs) only
 
 A stranger's answers are written in smaller pieces. After a long one, the next waits for up to a round trip, and a stream of short ones carries 256 KiB in a round trip. Neither was measured on a long link. Each write takes one more system call.
 
+Beside the lab's flood of `reads`, at 300 payments a second with one of four dark, every payment was confirmed. In six runs each, p99 was 30, 35, 44, 45, 91 and 98 ms with the change, and 31, 32, 40, 49, 51 and 53 without.
+Those were debug builds on a machine with a load of about 100. The two slow runs were not traced, and nobody in them stopped acknowledging.
+
 ## Tests
 
 `the_kernel_keeps_little_for_a_stranger_that_does_not_read` and `…that_stops_acknowledging`, in `net/tests/link.rs`. Without the fix, the second leaves 3.9 MB there.
