@@ -141,6 +141,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 
 | Page | What was decided | Status |
 |---|---|---|
+| [Replacing a holder](decisions/replacing-a-holder.md) | Why the money must move first, and why resharing stays. | Holds |
 | [Outside signers, and several holders](decisions/outside-signers.md) | Storing before asking, and nonces that no backup brings back. | Holds |
 | [A wallet that cannot sign twice](decisions/wallet-outbox.md) | The outbox, and how much can safely be spent. | Holds |
 | [The TypeScript outbox has no lock](decisions/typescript-outbox.md) | Write-once names in place of a lock, and a test that could not fail. | Holds |

@@ -36,3 +36,25 @@ Each answer is `d + ρe + cλs`, where `d`, `e` and `s` are the same, and `ρ` a
 That needs a proof in zero knowledge of a hash. Such a scheme was not built, and no audited library for Ed25519 was looked for. So this stays a choice, and the bug stays open.
 
 [A second reader](../runs/attacking-the-new-rules.md#the-proofs), which is a model, refused this as a limit.
+
+## A third try, within the library
+
+> 2027-01-10, `6b8a55a2`. Rank 1. Still open.
+
+It found and closed two other ways back to a nonce: [randomness that goes back](Z7740-a-snapshot-draws-the-same-nonce.md), and [hibernation](Z7741-hibernation-puts-a-ticket-on-disk.md). The last holder to approve a request is now safe from any snapshot. For the others, these were worked through on paper, and none was built:
+
+| Idea | Why it fails |
+|---|---|
+| Fix the others' commitments when the nonce is drawn | Someone draws first. If commitments are published ahead, at the ceremony, it is the message that varies |
+| Each holder refuses a commitment that it has seen | Approvals must then be chained, or the carrier splices them. With two of three that leaves two answers, of the three needed. With three of five, each of three last holders gives one. And it binds only honest holders, while the thief who gains most from a share has one already |
+| Encrypt each part to the other signers | That shuts out the carrier, but again no holder |
+| Answer only a set of commitments that `q` others have signed | Two such sets must share an honest holder, when `t − 1` are not: `2q − (n − 1) ≥ t`. With `q = t − 1` that needs `t > n`. With two of three it takes all three, so one lost folder would lose the money |
+| Nonces from a published polynomial of degree `N` in the message's hash | Others can check those with no proof, and it takes about `N` restores. But it is a scheme of our own, with no proof of security |
+| Let validators fix the set | **This would work.** A nonce is drawn for one slot of another, funded account, and answers only with that slot's receipt, whose transfer bears the hash of the approvals. No slot has two receipts. But each payment would then need a hot account with money, and one more trip to a machine with a network, between two holders. Every documented way to sign would break |
+
+**Claim, for a second reader.** With FROST, if any `t` holders can sign with no other party, and `t − 1` may be dishonest, then a snapshot of one honest holder can give its share away.
+
+**Proof.** Let the other `t − 1` signers be the dishonest ones, and let them ask the honest holder to commit first. It must, or no request could begin with it. From then on, all its inputs come from them, and they can make any number of valid ones. So the proof above applies.
+A rule that names a fixed holder to go last helps only that one.
+
+So the cures are state outside the holders, or another scheme. Each is a choice, so this is no limit.

@@ -6,9 +6,9 @@ use crate::{
     output::Output,
     sign::{confirm, describe, save_signed},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use lantern_client::Draft;
-use lantern_custody::{Card, Ceremony, Holder, Joined, Plan, Request, Signing};
+use lantern_custody::{Card, Ceremony, Holder, Joined, Move, Plan, Request, Signing};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -37,7 +37,7 @@ pub enum Args {
         #[arg(long, default_value = "ceremony.json", value_name = "FILE")]
         out: PathBuf,
     },
-    /// Begin the ceremony that replaces a holder, and keeps the address
+    /// Begin the ceremony that hands an emptied account to its new holders, for what is still paid to it
     Replace {
         /// The name of a holder who leaves; may be repeated
         #[arg(long, required = true, value_name = "NAME")]
@@ -45,6 +45,11 @@ pub enum Args {
         /// The card of the one who takes that place; may be repeated
         #[arg(long, required = true, value_name = "FILE")]
         joining: Vec<PathBuf>,
+        /// The draft that moved the money to a new account, and its receipt
+        #[arg(long, num_args = 2, action = clap::ArgAction::Set, value_names = ["DRAFT", "RECEIPT"])]
+        moved: Vec<PathBuf>,
+        #[command(flatten)]
+        folder: FolderOptions,
         /// Where to save the ceremony
         #[arg(long, default_value = "ceremony.json", value_name = "FILE")]
         out: PathBuf,
@@ -96,6 +101,8 @@ pub fn run(args: Args, output: Output) -> Result<()> {
         Args::Replace {
             leaving,
             joining,
+            moved,
+            folder,
             out,
             wallet,
         } => {
@@ -103,8 +110,19 @@ pub fn run(args: Args, output: Output) -> Result<()> {
                 leaving.len() == joining.len(),
                 "give one --joining for each --leaving"
             );
+            let [draft, receipt] = &moved[..] else {
+                bail!(
+                    "old shares sign for this address for ever, so only moving the money shuts a holder out. Make a \
+                     new account, pay it everything, and then add --moved DRAFT RECEIPT. Nobody was replaced"
+                );
+            };
+            let (draft, receipt) = (
+                read_json(draft, "a draft")?,
+                read_json(receipt, "a receipt")?,
+            );
+            let moved = Move::check(&folder.genesis()?, &draft, &receipt)?;
             let changes = leaving.into_iter().zip(read_cards(&joining)?);
-            begin(open(&wallet)?.replace(changes)?, &out, output)
+            begin(open(&wallet)?.replace(&moved, changes)?, &out, output)
         }
         Args::Join(turn) => turn.join(output),
         Args::Sign { turn, out, folder } => turn.sign(&folder, &out, output),
@@ -134,8 +152,11 @@ fn begin(plan: Plan, path: &Path, output: Output) -> Result<()> {
     Ok(())
 }
 
+fn names<'a>(cards: impl IntoIterator<Item = &'a Card>) -> String {
+    Vec::from_iter(cards.into_iter().map(|it| &*it.name)).join(", ")
+}
+
 fn describe_plan(plan: &Plan) -> String {
-    let names = |cards: Vec<&Card>| Vec::from_iter(cards.iter().map(|it| &*it.name)).join(", ");
     let account = match plan.replaces() {
         Some((address, leavers)) => format!("{address}\n  leaving      {}", names(leavers)),
         None => "a new one".into(),
@@ -144,7 +165,7 @@ fn describe_plan(plan: &Plan) -> String {
         "  account      {account}\n  signers      any {} of {}\n  fingerprint  {}\n\
          Check by voice that every one of them sees this fingerprint.",
         plan.threshold,
-        names(plan.holders.iter().collect()),
+        names(&plan.holders),
         plan.fingerprint()
     )
 }
@@ -153,6 +174,18 @@ impl Turn {
     fn join(&self, output: Output) -> Result<()> {
         let holder = open(&self.wallet)?;
         let mut ceremony = match holder.last_ceremony() {
+            // The missing file may be that of a new ceremony, which this holder has never seen.
+            Some(last) if !self.file.exists() && last.has_ended() => {
+                let copy = self.file.with_file_name("ended-ceremony.json");
+                write_json(&copy, &last)?;
+                bail!(
+                    "{} is missing, and nothing was done. If it began a new ceremony, find it or begin again. The last \
+                     one, of {}, has ended: take {} to any holder who has not seen that",
+                    self.file.display(),
+                    names(&last.plan.holders),
+                    copy.display()
+                );
+            }
             Some(last) if !self.file.exists() => {
                 tracing::warn!(
                     "the file is missing, so it is made again from this holder's last ceremony"
@@ -169,16 +202,29 @@ impl Turn {
         write_json(&self.file, &ceremony)?;
 
         let path = self.file.display();
-        match joined {
-            Joined::Awaits(names) => output.print(&json!({ "awaits": names }), format!("Take {path} to {}.", names.join(", then "))),
-            Joined::Done(address) => output.print(
-                &json!({ "address": address }),
-                format!(
-                    "You hold a share of {address}\nBack up your folder, and destroy its older backups. Take {path} to \
-                     any holder who has not seen this message."
-                ),
+        let (address, news) = match joined {
+            Joined::Awaits(names) => {
+                let prose = format!("Take {path} to {}.", names.join(", then "));
+                output.print(&json!({ "awaits": names }), prose);
+                return Ok(());
+            }
+            Joined::Done(address) => (
+                address,
+                "Back up your folder, and destroy its older backups.",
             ),
-        }
+            Joined::Over(address) => (
+                address,
+                "This ceremony had ended before, so nothing has changed.",
+            ),
+        };
+        let holders = names(&ceremony.plan.holders);
+        output.print(
+            &json!({ "address": address }),
+            format!(
+                "You hold a share of {address}\nIts holders are {holders}. {news} Take {path} to any holder who has not \
+                 seen the address."
+            ),
+        );
         Ok(())
     }
 

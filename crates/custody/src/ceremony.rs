@@ -2,7 +2,8 @@
 //!
 //! There are three rounds: commit, deal and confirm. A dealing is signed over all the commitments, so a holder who shows
 //! two versions is found out. A confirmation says that its author has stored a right share. Until all have confirmed,
-//! no address is shown and no old share is dropped, so a ceremony that stops half way loses no money.
+//! no address is shown and no old share is dropped, so a ceremony that stops half way loses no money. A confirmed share
+//! signs, so nor does one whose end only some have seen.
 
 use crate::{
     Error, Plan,
@@ -39,6 +40,11 @@ impl From<Plan> for Ceremony {
 }
 
 impl Ceremony {
+    /// Whether every holder has confirmed.
+    pub fn has_ended(&self) -> bool {
+        self.awaited().is_empty()
+    }
+
     fn transcript(&self) -> Digest {
         digest(&(&self.plan, &self.commitments))
     }

@@ -3,7 +3,7 @@
 //! Each step is stored before its message is given out, so a crash at any point is mended by repeating the command.
 
 use crate::{
-    Card, Ceremony, Error, Plan, Request, Signing,
+    Card, Ceremony, Error, Move, Plan, Request, Signing,
     card::{Identity, Seat, to_json},
     ceremony::Part,
     plan::Share,
@@ -52,6 +52,8 @@ pub enum Joined {
     Awaits(Vec<String>),
     /// All have confirmed, and this holder can sign for the account.
     Done(Address),
+    /// It had ended before, so nothing has changed.
+    Over(Address),
 }
 
 /// One of those who hold an account.
@@ -142,12 +144,18 @@ impl Holder {
         self.memory.identity.card()
     }
 
-    /// A plan that keeps the address, and gives the seat of each named holder to another.
+    /// A plan that keeps the address, and gives the seat of each named holder to another. Old shares sign for it all the
+    /// same, so its money must have been `moved`.
     pub fn replace(
         &self,
+        moved: &Move,
         changes: impl IntoIterator<Item = (String, Card)>,
     ) -> Result<Plan, Error> {
         let group = &self.memory.share.as_ref().ok_or(NO_SHARE)?.group;
+        require(
+            moved.account() == group.address(),
+            "that move is from another account than this holder's",
+        )?;
         let mut holders = group.holders.clone();
         for (name, card) in changes {
             let seat = group.holders.iter().position(|it| it.name == name);
@@ -183,7 +191,7 @@ impl Holder {
         let plan = &ceremony.plan;
         if let Some(finished) = finished.as_ref().filter(|it| it.plan == *plan) {
             *ceremony = finished.clone();
-            return self.conclude();
+            return self.become_wallet().map(Joined::Over);
         }
 
         plan.check()?;
@@ -232,27 +240,46 @@ impl Holder {
         self.save()?;
         *ceremony = record;
         match is_done {
-            true => self.conclude(),
+            true => self.become_wallet().map(Joined::Done),
             false => Ok(Joined::Awaits(ceremony.awaited())),
         }
     }
 
+    /// The share that it has confirmed, in a ceremony whose end it has not seen. Another holder may have, and be lost since.
+    fn confirmed(&self) -> Option<&Share> {
+        self.memory.part.as_ref()?.confirmed.as_ref()
+    }
+
     /// Makes the folder a wallet too, for its outbox.
-    fn conclude(&self) -> Result<Joined, Error> {
-        let address = self.memory.share.as_ref().ok_or(NO_SHARE)?.group.address();
+    fn become_wallet(&self) -> Result<Address, Error> {
+        let share = self.memory.share.as_ref().or(self.confirmed());
+        let address = share.ok_or(NO_SHARE)?.group.address();
         if !KeyFile::load(&self.folder).is_ok_and(|file| file.address() == address) {
             KeyFile::create_outside(&self.folder, address)?;
         }
-        Ok(Joined::Done(address))
+        Ok(address)
     }
 
     /// Approves the request, and adds its part of the signature if enough others have approved.
     pub fn sign(mut self, network: &Network, request: &mut Request) -> Result<Signing, Error> {
+        // While it has two, the request's first holder chooses.
+        let (settled, confirmed) = (self.memory.share.as_ref(), self.confirmed());
+        let asked = confirmed.filter(|it| request.is_approved_in(&it.group, network));
+        let share = asked.or(settled).or(confirmed).ok_or(NO_SHARE)?.clone();
+        if settled.is_none() {
+            // The folder shows no address that may lack its other shares, until that has money anyway.
+            request.draft.check(network)?;
+            if request.draft.transfer.sender != share.group.address() {
+                return Err(NO_SHARE);
+            }
+        }
+        self.become_wallet()?;
+
         let mut cosigner = Cosigner {
             network,
             folder: &self.folder,
             identity: &self.memory.identity,
-            share: self.memory.share.as_ref().ok_or(NO_SHARE)?,
+            share: &share,
             approval: &mut self.memory.approval,
         };
         let mut next = request.clone();

@@ -7,6 +7,7 @@
 mod card;
 mod ceremony;
 mod holder;
+mod moved;
 mod nonce;
 mod plan;
 mod request;
@@ -15,6 +16,7 @@ mod rounds;
 pub use card::Card;
 pub use ceremony::Ceremony;
 pub use holder::{Holder, Joined};
+pub use moved::Move;
 pub use plan::Plan;
 pub use request::{Request, Signing};
 
@@ -32,7 +34,7 @@ pub enum Error {
     Altered(String),
     #[error(
         "this holder's nonce for the request is gone: it was used or replaced, the folder was copied, or the machine \
-         was restarted, or its clock was set. Nothing was signed; start again from the draft"
+         was restarted or may have hibernated, or its clock was set. Nothing was signed; start again from the draft"
     )]
     NonceGone,
     #[error(

@@ -7,18 +7,17 @@
 use crate::{
     Error,
     card::{Identity, Round, Seat, Signed, digest, verify},
-    nonce::Ticket,
-    plan::{Share, identifier},
+    nonce::{self, Ticket},
+    plan::{Group, Share, identifier},
     require,
 };
 use frost_ed25519::{
     SigningPackage,
-    round1::{self, SigningCommitments, SigningNonces},
+    round1::{SigningCommitments, SigningNonces},
     round2::{self, SignatureShare},
 };
 use lantern_client::{Draft, OfflineWallet};
 use lantern_protocol::{Digest, Network, Signature, SignedTransfer};
-use rand_core::OsRng;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, path::Path};
 
@@ -39,6 +38,19 @@ impl From<Draft> for Request {
             approvals: Round::new(),
             parts: BTreeMap::new(),
         }
+    }
+}
+
+impl Request {
+    /// What an approval by one of `group` is signed over.
+    fn context(&self, group: &Group, network: &Network) -> Digest {
+        digest(&(group, self.draft.transfer.signable(network).to_bytes()))
+    }
+
+    /// Whether it has approvals, and they are for the shares of `group`.
+    pub(crate) fn is_approved_in(&self, group: &Group, network: &Network) -> bool {
+        let context = self.context(group, network);
+        !self.approvals.is_empty() && verify(&self.approvals, &group.holders, context).is_ok()
     }
 }
 
@@ -77,14 +89,18 @@ pub(crate) struct Cosigner<'a> {
 }
 
 impl Cosigner<'_> {
-    /// Commits to a nonce. A repeat gives the same one, for as long as that is unused.
-    fn approve(&mut self, context: Digest) -> Result<Signed<SigningCommitments>, Error> {
+    /// Commits to a nonce, after the `earlier` approvals. A repeat gives the same one, for as long as that is unused.
+    fn approve(
+        &mut self,
+        context: Digest,
+        earlier: &Round<SigningCommitments>,
+    ) -> Result<Signed<SigningCommitments>, Error> {
         if let Some(last) = self.approval.as_ref().filter(|it| it.context == context)
             && matches!(&last.nonce, Nonce::Ready(_, ticket) if ticket.is_good(self.folder))
         {
             return Ok(last.message.clone());
         }
-        let (nonces, commitments) = round1::commit(self.share.key.signing_share(), &mut OsRng);
+        let (nonces, commitments) = nonce::draw(&self.share.key, digest(&(context, earlier)));
         let message = self.identity.sign(context, commitments);
         *self.approval = Some(Approval {
             context,
@@ -96,12 +112,13 @@ impl Cosigner<'_> {
 
     /// Adds what it can. The caller must store `approval` before anyone sees `request`.
     pub fn advance(&mut self, request: &mut Request) -> Result<Signing, Error> {
+        let group = &self.share.group;
+        let context = request.context(group, self.network);
         let Request {
             draft,
             approvals,
             parts,
         } = request;
-        let group = &self.share.group;
         let (seat, threshold) = (
             self.identity.seat(&group.holders)?,
             usize::from(group.threshold),
@@ -110,7 +127,6 @@ impl Cosigner<'_> {
         let mut wallet = OfflineWallet::open(self.folder, self.network.clone())?.not_paid_before();
         wallet.check(draft)?;
         let bytes = draft.transfer.signable(self.network).to_bytes();
-        let context = digest(&(group, &bytes));
         verify(approvals, &group.holders, context)?;
         require(
             parts.keys().all(|seat| approvals.contains_key(seat)),
@@ -122,7 +138,7 @@ impl Cosigner<'_> {
                 approvals.len() < threshold,
                 "enough others have approved this, and only they can finish it",
             )?;
-            approvals.insert(seat, self.approve(context)?);
+            approvals.insert(seat, self.approve(context, approvals)?);
         }
         if approvals.len() < threshold {
             return Ok(Signing::Approvals(threshold - approvals.len()));

@@ -57,6 +57,7 @@ fn two_of_three_pay_and_a_replaced_holder_signs_only_with_old_shares() {
     script.insert(script.len() - 1, "cp -a security old-security\n");
     run(&net, &script.concat());
     let (cold, shop) = (cold(&net), net.address("shop"));
+    pay_late(&net);
 
     net.run(&format!("draft {shop} 7 --from {cold}")).ok();
     sign(&net, "legal", "draft.json").ok();
@@ -71,22 +72,187 @@ fn two_of_three_pay_and_a_replaced_holder_signs_only_with_old_shares() {
     assert_eq!(net.balance(shop), 100_000 + 10_800);
 }
 
+fn pay_late(net: &Net) {
+    let pay = format!("pay {} 500 --wallet localnet/wallets/bob", cold(net));
+    net.run(&pay).ok();
+}
+
+/// Funds the account, and moves all its money to a new one.
+fn until_the_move() -> String {
+    let script = examples();
+    script[..3].concat() + &script[5].replace("399.98", "499.99")
+}
+
+/// Replaces the holder `legal`, and leaves a backup of another from before.
+fn with_a_leaver_and_a_backup() -> Net {
+    let net = Net::start(AS_LOCALNET);
+    let script = until_the_move() + "cp -a security backup\n" + examples()[6];
+    run(&net, &script);
+    net
+}
+
 /// Bug U26.
 #[test]
-#[should_panic(expected = "the leaver took money")]
 fn a_replaced_holder_takes_nothing_even_with_anothers_old_backup() {
+    let net = with_a_leaver_and_a_backup();
+    let new = lantern_client::KeyFile::load(&net.path("new-audit"));
+    let (new, leaver) = (new.unwrap().address(), net.address("bob"));
+    assert_eq!([cold(&net), new].map(|it| net.balance(it)), [1, 49_999]);
+    net.run(&format!("draft {leaver} 400 --from {new}")).ok();
+    for name in ["legal", "backup"] {
+        sign(&net, name, "draft.json").fails("another account");
+    }
+    sign_by(&net, ["new-audit", "new-security"], "draft.json");
+}
+
+/// Bug U26.
+#[test]
+fn nobody_is_replaced_until_all_the_money_has_moved() {
     let net = Net::start(AS_LOCALNET);
-    let script = examples();
-    let replace = script.last().unwrap();
-    run(
-        &net,
-        &(script[..3].concat() + "cp -a security backup\n" + replace),
-    );
+    run(&net, &examples()[..3].concat());
+    holder(&net, "audit", "create --name audit --out audit.card").ok();
+    let replace = |moved: &str| {
+        let args = format!("replace --leaving legal --joining audit.card {moved}");
+        holder(&net, "finance", args.trim())
+    };
+    replace("").fails("only moving the money");
+
+    let (cold, shop) = (cold(&net), net.address("shop"));
+    net.run(&format!("draft {shop} 100 --from {cold}")).ok();
+    sign_by(&net, ["finance", "legal"], "draft.json");
+    run(&net, "lantern finish signed.json --json >part");
+    replace("--moved draft.json part").fails("leaves money");
+
+    net.run(&format!("draft {shop} 399.99 --from {cold}")).ok();
+    sign_by(&net, ["finance", "legal"], "draft.json");
+    replace("--moved draft.json part").fails("no valid receipt");
+    run(&net, "lantern finish signed.json --json >all");
+    alter(&net, "all", |it| {
+        it["certificate"] = read(&net, "part")["certificate"].clone()
+    });
+    replace("--moved draft.json altered").fails("no valid receipt");
+    replace("--moved draft.json all").ok();
+}
+
+/// What is left of bug U26.
+#[test]
+#[should_panic(expected = "the leaver took money")]
+fn a_replaced_holder_takes_nothing_that_comes_later_to_the_old_address() {
+    let net = with_a_leaver_and_a_backup();
+    pay_late(&net);
     let (cold, leaver) = (cold(&net), net.address("bob"));
     net.run(&format!("draft {leaver} 400 --from {cold}")).ok();
     sign_by(&net, ["legal", "backup"], "draft.json");
     net.run("finish signed.json");
-    assert_eq!(net.balance(cold), 50_000, "the leaver took money");
+    assert_eq!(net.balance(cold), 50_001, "the leaver took money");
+}
+
+/// Bug Z7027.
+#[test]
+fn neither_a_missing_file_nor_an_old_one_passes_for_a_new_ceremony() {
+    let net = Net::start(AS_LOCALNET);
+    run(&net, &examples()[..3].concat());
+    for name in ["finance", "security"] {
+        holder(&net, name, "join ceremony.json --yes").fails("is missing");
+    }
+    run(
+        &net,
+        "lantern holder join ended-ceremony.json --wallet finance --passphrase-file passphrase >said
+         grep -q 'finance, legal, security. This ceremony had ended before' said",
+    );
+}
+
+/// Takes the ceremony round `names` until one is shown the address. That one is then lost, with the file.
+fn lose_the_first_to_end(net: &Net, names: [&'static str; 3]) -> (String, Vec<&'static str>) {
+    for first in names.repeat(3) {
+        let said = holder(net, first, "join ceremony.json --yes").ok();
+        if let Some(address) = said["address"].as_str() {
+            run(net, &format!("rm -r {first} ceremony.json"));
+            let rest = names.into_iter().filter(|it| *it != first);
+            return (address.into(), rest.collect());
+        }
+    }
+    panic!("the ceremony did not end");
+}
+
+/// Bug Z7028.
+#[test]
+fn two_sign_though_only_a_lost_third_saw_the_ceremony_end() {
+    let net = Net::start(AS_LOCALNET);
+    run(&net, &examples()[..2].concat());
+    let (cold, rest) = lose_the_first_to_end(&net, ["finance", "legal", "security"]);
+    let (alice, shop) = (net.address("alice"), net.address("shop"));
+    net.run(&format!("draft {shop} 4 --from {alice}")).ok();
+    sign(&net, rest[0], "draft.json").fails("no share yet");
+    assert!(lantern_client::KeyFile::load(&net.path(rest[0])).is_err());
+
+    net.run(&format!("pay {cold} 5 --wallet localnet/wallets/alice"))
+        .ok();
+    net.run(&format!("draft {shop} 4 --from {cold}")).ok();
+    sign_by(&net, [rest[0], rest[1]], "draft.json");
+    net.run("finish signed.json").ok();
+}
+
+/// Bug Z7028, in a replacement. The one that stays has both an old share and a new one.
+#[test]
+fn a_newcomer_and_a_stayer_sign_though_only_a_lost_third_saw_the_replacement_end() {
+    let net = Net::start(AS_LOCALNET);
+    let (begin, _) = examples()[6].split_once("for lap").unwrap();
+    run(&net, &(until_the_move() + begin));
+    pay_late(&net);
+    let (cold, rest) = lose_the_first_to_end(&net, ["finance", "security", "audit"]);
+    assert_eq!(rest, ["security", "audit"]);
+    let shop = net.address("shop");
+    for signers in [["audit", "security"], ["security", "legal"]] {
+        net.run(&format!("draft {shop} 4 --from {cold}")).ok();
+        sign_by(&net, signers, "draft.json");
+        net.run("finish signed.json").ok();
+    }
+}
+
+/// Bug Z7740. A kernel that gives the same bytes to each run stands for a snapshot from before the request.
+#[test]
+fn a_machine_whose_randomness_goes_back_draws_no_nonce_for_two_challenges() {
+    let net = Net::start(AS_LOCALNET);
+    run(&net, &examples()[..3].concat());
+    let (cold, shop) = (cold(&net), net.address("shop"));
+    for amount in [5, 6] {
+        net.run(&format!(
+            "draft {shop} {amount} --from {cold} --out {amount}"
+        ))
+        .ok();
+    }
+    run(
+        &net,
+        r#"cc -shared -fPIC -o snapshot.so -x c - <<'END'
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+#include <sys/syscall.h>
+long syscall(long number, long a, long b, long c, long d, long e, long f) {
+  static int draws;
+  if (number == SYS_getrandom) return memset((void *)a, ++draws, b), b;
+  return ((long (*)(long, ...))dlsym(RTLD_NEXT, "syscall"))(number, a, b, c, d, e, f);
+}
+END
+cp -a finance image"#,
+    );
+    let nonce_for = |file: &str| {
+        let script = format!(
+            "rm -r finance; cp -a image finance
+             LD_PRELOAD=$PWD/snapshot.so lantern holder sign {file} --yes --wallet finance --passphrase-file passphrase"
+        );
+        run(&net, &script);
+        read(&net, "request.json")["approvals"]["0"]["body"].to_string()
+    };
+    let first = nonce_for("5");
+    assert_eq!(nonce_for("5"), first, "the randomness did not go back");
+    let mut nonces = std::collections::BTreeSet::from([first, nonce_for("6")]);
+    for other in ["legal", "security"] {
+        sign(&net, other, "5").ok();
+        nonces.insert(nonce_for("request.json"));
+    }
+    assert_eq!(nonces.len(), 4, "it used a nonce twice");
 }
 
 #[test]
@@ -168,8 +334,9 @@ fn a_ceremony_refuses_bad_plans_and_altered_files_and_a_repeat_says_the_same() {
     join("security", "ceremony.json").ok();
     let done = join("finance", "ceremony.json").ok();
     assert!(done["address"].is_string());
+    join("finance", "again").fails("has ended");
     for name in ["finance", "legal"] {
-        assert_eq!(join(name, "again").ok(), done);
+        assert_eq!(join(name, "ended-ceremony.json").ok(), done);
     }
 }
 
@@ -287,12 +454,18 @@ fn a_disk_that_goes_back_brings_back_no_nonce() {
 #[test]
 fn nobody_is_given_the_shares_of_two_seats() {
     let net = Net::start(AS_LOCALNET);
-    run(&net, &examples()[..3].concat());
+    run(&net, &until_the_move());
     let join = |name, file| holder(&net, name, &format!("join {file} --yes"));
+    let replace = |args: &str| {
+        let args = format!("replace {args} --moved move.json moved.json");
+        holder(&net, "finance", &args)
+    };
     holder(&net, "audit", "create --name audit --out audit.card").ok();
     for leaver in ["legal", "security"] {
-        let args = format!("replace --leaving {leaver} --joining audit.card --out {leaver}.plan");
-        holder(&net, "finance", &args).ok();
+        replace(&format!(
+            "--leaving {leaver} --joining audit.card --out {leaver}.plan"
+        ))
+        .ok();
     }
 
     // The newcomer can now work out the first leaver's share, and says that the plan was a mistake.
@@ -301,14 +474,12 @@ fn nobody_is_given_the_shares_of_two_seats() {
     }
     join("finance", "security.plan").fails("two seats");
 
-    let again = "replace --leaving legal --joining audit.card --out again";
-    holder(&net, "finance", again).ok();
+    replace("--leaving legal --joining audit.card --out again").ok();
     join("finance", "again").ok();
     join("finance", "security.plan").fails("two seats");
 
-    let moves =
-        "replace --leaving legal --joining security.card --leaving security --joining audit.card";
-    holder(&net, "finance", moves).fails("two seats");
+    replace("--leaving legal --joining security.card --leaving security --joining audit.card")
+        .fails("two seats");
 }
 
 /// Bug Z1030. Each copy stands for what a kill leaves, in this release or an earlier one.
