@@ -2327,6 +2327,16 @@ In "Mend the shop's last wrong answers, stalls and pages". A model that made non
 - The test of the dashboard's login demands the page that was asked for in the redirect (Z5915).
 - Two expected failures, of Z7071 and Z1823, must now pass.
 
+## Replacing a holder moves the money
+
+"Shut a holder out only by moving the money" changed these, in `cli/tests/signing/holders.rs`.
+
+- The expected failure of U26 now passes, by the guide's new steps. Its old attack and assertion live on in `a_replaced_holder_takes_nothing_that_comes_later_to_the_old_address`, which pays the old address again, and is expected to fail.
+- `two_of_three_pay_…` pays the emptied address again, and `nobody_is_given_the_shares_of_two_seats` first moves the money. Every assertion stays.
+- `a_ceremony_refuses_bad_plans_…` expects an error for a file that is lost after the end, and then the same answers from the copy (Z7027).
+
+"Report an archive's holes, and let vaults be shared" makes `a_database_is_refused_unless_it_syncs_what_it_stores` count six synced tables, not five, and moves the test of Y23 to `keys.rs`.
+
 ## A report that lists no lock leaves at once
 
 "End recoveries that waited for ever" changed the set-up of `a_copys_feed_does_not_stand_for_the_whole_disks_in_a_report_between_two_that_doubt`. It ran for a second, and asserted that both still doubted, and that the copy had caught up. They are now admitted sooner. So it runs until the copy has caught up, for at most that second. Every assertion stays.

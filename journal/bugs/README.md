@@ -515,7 +515,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Partly fixed |
 | [U24](U24-liars-and-a-listed-gateway.md) | 3 | the README hid that `f + 1` liars and a listed gateway can spend anyone's money | Fixed |
 | [U25](U25-a-key-cannot-be-replaced.md) | 3 | a validator's key cannot be replaced | Fixed |
-| [U26](U26-old-shares-still-sign.md) | 2 | a holder who was replaced can still sign, with another's old backup | Open |
+| [U26](U26-old-shares-still-sign.md) | 1 | a holder who was replaced can still sign, with another's old backup | Partly fixed |
 | [U27](U27-one-key-opened-the-phrase.md) | 2 | one key opened the browser wallet's phrase | Fixed |
 | [U28](U28-weak-sslmode.md) | 2 | A server was believed with no check of its certificate | Fixed |
 | [U30](U30-two-limits-around-midnight.md) | 2 | A stolen key could take two days' limits around midnight | Fixed |
@@ -1025,17 +1025,19 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z5615](Z5615-chown-looks-like-a-restore.md) | 3 | `chown -R` on an anchor's files counts as a restore, and costs a recovery | Fixed while both run |
 | [Z5103](Z5103-earliest-denies-a-kept-receipt.md) | 3 | `?earliest=true` says 410 once `f + 1` validators lack a receipt that others keep | Fixed |
 | [Z5210](Z5210-a-keyring-cannot-cancel.md) | 3 | A keyring's payment cannot be cancelled as its guide says | Fixed |
-| [Z7027](Z7027-a-missing-file-ends-a-replacement.md) | 3 | With the ceremony's file missing, `holder join` calls a replacement done, and the leaver can still sign | Open |
-| [Z7028](Z7028-two-of-three-cannot-sign.md) | 3 | A shared account that is funded before its ceremony's last lap is lost with one holder and the file | Open |
+| [Z7027](Z7027-a-missing-file-ends-a-replacement.md) | 3 | With the ceremony's file missing, `holder join` calls a replacement done, and the leaver can still sign | Fixed |
+| [Z7028](Z7028-two-of-three-cannot-sign.md) | 3 | A shared account that is funded before its ceremony's last lap is lost with one holder and the file | Fixed |
 | [Z5215](Z5215-one-gateway-stalls-a-keyring.md) | 3 | One hostile gateway holds a keyring's payments up for over 20 s | Fixed |
 | [Z5004](Z5004-a-dead-gateway-stalls-a-beaten-run.md) | 3 | Beside a dead gateway, payouts stop for 30 s once another copy of the key takes a slot | Fixed |
 | [Z5006](Z5006-a-hung-gateway-costs-five-seconds.md) | 3 | One hung gateway costs each payment 4 to 6 s, if the account is on two devices | Fixed |
 | [Z5007](Z5007-a-dead-indexer-holds-up-a-keyring.md) | 3 | One dead indexer holds up a restored keyring for over 30 s | Fixed |
 | [Z7021](Z7021-a-failed-hsm-keeps-the-lead.md) | 2 | A shop's instance whose HSM has failed keeps the lead, so no payout goes | Fixed |
-| [Z7046](Z7046-an-archive-misses-receipts-in-silence.md) | 3 | An archive that has missed receipts does not say so | Open |
-| [Z7048](Z7048-two-users-cannot-share-a-vault.md) | 3 | Validators that run as different users cannot share a vault's folder, and one fills up | Open |
-| [Z7042](Z7042-one-key-for-every-bucket.md) | 3 | An indexer uses one pair of keys for every bucket, even a public one | Open |
-| [Z7026](Z7026-a-power-cut-looks-like-a-new-disk.md) | 3 | After a power cut under ClickHouse, an indexer checks every row, and gives no statements meanwhile | Open |
+| [Z7046](Z7046-an-archive-misses-receipts-in-silence.md) | 3 | An archive that has missed receipts does not say so | Fixed |
+| [Z7048](Z7048-two-users-cannot-share-a-vault.md) | 3 | Validators that run as different users cannot share a vault's folder, and one fills up | Fixed |
+| [Z7042](Z7042-one-key-for-every-bucket.md) | 3 | An indexer uses one pair of keys for every bucket, even a public one | Fixed |
+| [Z7026](Z7026-a-power-cut-looks-like-a-new-disk.md) | 3 | After a power cut under ClickHouse, an indexer checks every row, and gives no statements meanwhile | Fixed |
+| [Z7740](Z7740-a-snapshot-draws-the-same-nonce.md) | 1 | A holder whose randomness goes back draws one nonce for two requests | Fixed |
+| [Z7741](Z7741-hibernation-puts-a-ticket-on-disk.md) | 1 | Hibernation puts a nonce's ticket on the disk | Fixed |
 | [Z7040](Z7040-a-reload-ends-the-unit.md) | 2 | A reload just after a start ends the service for good | Fixed |
 | [Z7041](Z7041-an-absent-vault-keeps-the-unit-down.md) | 2 | A packaged validator stays down if it starts while its vault's volume is away | Fixed |
 | [Z5500](Z5500-a-dip-is-treated-as-an-overload.md) | 2 | A dip of a few seconds in one validator is treated as an overload, so payments wait twice as long, or more | Fixed |

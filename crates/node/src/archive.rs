@@ -3,11 +3,26 @@
 //! So the store remembers what it is, by the name of an empty file. The settings can make it an archive, but only
 //! renaming that file makes it an ordinary store again.
 
-use crate::{Config, Error};
+use crate::{Config, Error, hub::Hub};
+use lantern_validator_rules::Validator;
 use std::fs::File;
 
 const ARCHIVE: &str = "archive";
 const ORDINARY: &str = "not-an-archive";
+
+/// Tells the operator of a hole in the archive, while an indexer or a vault may still have what it lacks.
+pub(crate) fn report(hub: &Hub, validator: &Validator) {
+    let (metrics, seeks) = (&hub.metrics.archive, validator.seeks_receipts());
+    let sought = metrics.missing.set(seeks.into()) == 1;
+    if seeks && !sought {
+        tracing::warn!("this archive has missed receipts, and is fetching them from its peers");
+    } else if sought && !seeks && validator.has_lost_receipts() {
+        tracing::error!(
+            "no peer has the rest of the receipts that this archive may have missed; check that an indexer or a vault has them"
+        );
+        metrics.missed_at.set((hub.now().wall / 1_000) as i64);
+    }
+}
 
 /// Fails if these settings would prune an archive.
 pub(crate) fn check(config: &Config) -> Result<(), Error> {

@@ -14,7 +14,7 @@ use std::{
 /// Stores that have no regions accept this one.
 const DEFAULT_REGION: &str = "us-east-1";
 
-/// A folder, or `https://ENDPOINT/BUCKET[/PREFIX][?region=REGION]`. It never holds a secret.
+/// A folder, or `https://ENDPOINT/BUCKET[/PREFIX][?region=REGION][&keys=NAME]`. It never holds a secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct VaultAddress {
@@ -30,6 +30,8 @@ pub(crate) enum Place {
         bucket: String,
         region: String,
         prefix: ObjectPath,
+        /// Names the variables that hold its keys, unless they are the usual ones.
+        keys: Option<String>,
     },
 }
 
@@ -85,18 +87,23 @@ fn bucket_at(text: &str) -> Option<Place> {
         return None;
     }
 
-    let region = match &Vec::from_iter(url.query_pairs())[..] {
-        [] => DEFAULT_REGION.to_owned(),
-        [(name, region)] if name == "region" => region.to_string(),
-        _ => return None,
-    };
+    let (mut region, mut keys) = (None, None);
+    for (name, value) in url.query_pairs() {
+        let is_word = !value.is_empty() && value.chars().all(|it| it.is_ascii_alphanumeric());
+        match &*name {
+            "region" if region.is_none() => region = Some(value.into_owned()),
+            "keys" if keys.is_none() && is_word => keys = Some(value.into_owned()),
+            _ => return None,
+        }
+    }
     let path = ObjectPath::from_url_path(url.path()).ok()?;
     let mut parts = path.parts();
     Some(Place::Bucket {
         endpoint: url.origin().ascii_serialization(),
         bucket: parts.next()?.as_ref().to_owned(),
-        region,
+        region: region.unwrap_or_else(|| DEFAULT_REGION.into()),
         prefix: parts.collect(),
+        keys,
     })
 }
 
@@ -144,6 +151,7 @@ fn a_url_must_name_its_endpoint_and_bucket_and_hold_no_secret() {
         bucket: "receipts".into(),
         region: "eu-west-1".into(),
         prefix: "a/b".into(),
+        keys: None,
     };
     let url = "https://s3.example:9000/receipts/a/b/?region=eu-west-1";
     assert_eq!(place(url), Some(bucket));

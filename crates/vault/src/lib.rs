@@ -10,10 +10,12 @@
 //! Nothing is ever changed or deleted. No name is used twice, so any number of validators may share a vault.
 
 mod address;
+mod keys;
 mod listing;
 mod packer;
 mod parcel;
 mod patience;
+mod sharing;
 mod splice;
 mod splicer;
 mod transport;
@@ -31,23 +33,20 @@ use lantern_protocol::{Digest, Millis, ValidatorId};
 use listing::Listing;
 use object_store::{
     ObjectStore, ObjectStoreExt as _, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder, Checksum},
+    aws::{AmazonS3, Checksum},
     local::LocalFileSystem,
     path::Path,
 };
 use std::{env, path::PathBuf, sync::Arc};
 use transport::Transport;
 
-const KEY_ID: &str = "LANTERN_VAULT_KEY_ID";
-const SECRET: &str = "LANTERN_VAULT_SECRET";
-
 /// Why a vault cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message says it")]
 pub enum VaultError {
     #[error(
-        "a vault is a folder, or a URL of the form https://ENDPOINT/BUCKET[/PREFIX][?region=REGION]; \
-         its keys belong in {KEY_ID} and {SECRET}"
+        "a vault is a folder, or a URL of the form https://ENDPOINT/BUCKET[/PREFIX][?region=REGION][&keys=NAME]; \
+         its keys belong in LANTERN_VAULT_KEY_ID and LANTERN_VAULT_SECRET"
     )]
     Malformed,
     #[error("a vault is a folder or a URL, but {0}")]
@@ -57,14 +56,16 @@ pub enum VaultError {
         .0.display()
     )]
     Absent(PathBuf),
-    #[error("set both {KEY_ID} and {SECRET}, for the vault")]
-    NoKeys,
+    #[error("set both {0} and {1}, for the vault")]
+    NoKeys(String, String),
     #[error("{} is not there, though this validator may have copied to a vault; mount its volume, or if it is new or lost, make the folder", .0.display())]
     Unmounted(PathBuf),
     #[error("{0} holds a character that no key has")]
-    OddKey(&'static str),
+    OddKey(String),
     #[error("cannot list {}: {}", .0.display(), .1)]
     Unlisted(PathBuf, std::io::Error),
+    #[error("cannot make the folder {0} in the vault: {1}")]
+    Unwritable(String, std::io::Error),
     #[error("the listing of {0} is too long to be a vault's")]
     Endless(String),
     #[error("{0} is too large to be a parcel")]
@@ -127,13 +128,14 @@ impl Vault {
                 bucket,
                 region,
                 prefix,
+                keys,
             } => {
                 let retry = RetryConfig {
                     // Whoever uses a vault tries again for ever, and must hear of each failure.
                     max_retries: 0,
                     ..RetryConfig::default()
                 };
-                let builder = with_keys(AmazonS3Builder::new(), access)?
+                let builder = keys::builder(keys.as_deref(), access, |name| env::var(name).ok())?
                     .with_endpoint(endpoint)
                     .with_bucket_name(bucket)
                     .with_region(region)
@@ -193,6 +195,11 @@ impl Vault {
         now: Millis,
     ) -> Result<(), VaultError> {
         let folder = self.root.clone().join(Hour::of(now).0);
+        if let Backend::Folder(vault) = self.backend.clone() {
+            let within = PathBuf::from(folder.as_ref());
+            let made = blocking(move || sharing::make_folders(&vault, &within)).await?;
+            made.map_err(|error| VaultError::Unwritable(folder.to_string(), error))?;
+        }
         let name = folder.join(file_name(validator, first, now));
         self.store()
             .await?
@@ -250,28 +257,6 @@ async fn blocking<T: Send + 'static>(
 ) -> Result<T, VaultError> {
     let outcome = tokio::task::spawn_blocking(work).await;
     Ok(outcome.map_err(|source| object_store::Error::JoinError { source })?)
-}
-
-/// The library is always given keys, if only empty ones. With none, it would ask the cloud's metadata service for some.
-fn with_keys(builder: AmazonS3Builder, access: Access) -> Result<AmazonS3Builder, VaultError> {
-    let read = |name| key_in(name, &env::var(name).unwrap_or_default());
-    let (id, secret) = (read(KEY_ID)?, read(SECRET)?);
-    let is_public = id.is_empty() && secret.is_empty() && access == Access::Read;
-    if !is_public && (id.is_empty() || secret.is_empty()) {
-        return Err(VaultError::NoKeys);
-    }
-    Ok(builder
-        .with_access_key_id(id)
-        .with_secret_access_key(secret)
-        .with_skip_signature(is_public))
-}
-
-/// The key in the variable `name`. One that came from a file may end in a line break.
-fn key_in(name: &'static str, value: &str) -> Result<String, VaultError> {
-    match value.trim() {
-        key if key.contains(char::is_control) => Err(VaultError::OddKey(name)),
-        key => Ok(key.to_owned()),
-    }
 }
 
 #[cfg(test)]

@@ -49,12 +49,24 @@ async fn a_bucket_that_demands_a_checksum_takes_a_parcel() {
     vault.put(Parcel::default(), 0, 0, 0).await.unwrap();
 }
 
-/// Y23.
-#[test]
-fn a_key_may_end_in_a_line_break_and_one_within_it_is_named() {
-    assert_eq!(key_in(KEY_ID, "KEY\r\n").unwrap(), "KEY");
-    let refusal = key_in(KEY_ID, "one\ntwo").unwrap_err().to_string();
-    assert!(refusal.contains(KEY_ID) && !refusal.contains("two"));
+/// Z7048. No umask gives a folder this mode.
+#[tokio::test]
+async fn whoever_may_write_to_a_vault_may_write_to_the_folders_in_it() {
+    use std::{fs, os::unix::fs::PermissionsExt as _};
+
+    let folder = tempfile::tempdir().unwrap();
+    let network = folder.path().join(Digest::default().to_string());
+    fs::create_dir(&network).unwrap();
+    fs::set_permissions(&folder, fs::Permissions::from_mode(0o3777)).unwrap();
+    let address = VaultAddress::folder(folder.path());
+    let vault = Vault::open(&address, Digest::default(), Access::Write).unwrap();
+    vault.put(Parcel::default(), 0, 0, 0).await.unwrap();
+    for made in [network.join(Hour::of(0).0), network] {
+        assert_eq!(
+            made.metadata().unwrap().permissions().mode() & 0o7777,
+            0o3777
+        );
+    }
 }
 
 /// A vault whose listing has this many pages, each with one long name.

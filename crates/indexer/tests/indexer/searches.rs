@@ -468,7 +468,7 @@ async fn a_database_is_refused_unless_it_syncs_what_it_stores() {
     let synced = "SELECT count() FROM system.tables WHERE database = currentDatabase() \
                   AND engine_full LIKE '%fsync_after_insert = 1%'";
     let shards = crate::clickhouse::shards(&indexer.database).len() as u64;
-    assert_eq!(query(&indexer.database, synced).await, 5 * shards);
+    assert_eq!(query(&indexer.database, synced).await, 6 * shards);
 
     // An old server knows no such setting, and answers with no rows.
     let as_if_old = |sql: &str| {

@@ -26,11 +26,17 @@ pub(crate) struct Missing {
     has_shrunk: bool,
     /// The weight of the copies of the list that were logged since the ledger was loaded.
     logged: u64,
+    /// Whether the last list ended because no peer had the rest.
+    is_lost: bool,
 }
 
 impl Missing {
     pub fn is_empty(&self) -> bool {
         self.stretches.is_empty()
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_lost
     }
 
     pub fn exported(&self) -> &[Position] {
@@ -160,7 +166,10 @@ impl Replica {
 
     /// Does without the rest.
     pub fn forget_missing(&mut self) {
-        self.indexes.missing = Missing::default();
+        self.indexes.missing = Missing {
+            is_lost: true,
+            ..Missing::default()
+        };
         (self.safety).log_note(Record::Missing(Vec::new(), Vec::new()));
     }
 

@@ -42,7 +42,8 @@ pub async fn create(shard: &Shard) -> Result<()> {
     for statement in statements() {
         shard.execute(statement).await?;
     }
-    for table in SEARCHED.into_iter().chain(["proofs", "notes"]) {
+    // A power cut that took the stamp in `lease` would look like another disk.
+    for table in SEARCHED.into_iter().chain(["proofs", "notes", "lease"]) {
         let sql = format!("ALTER TABLE {table} MODIFY SETTING {SYNCING}");
         shard.execute(&sql).await?;
     }
