@@ -1037,6 +1037,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7042](Z7042-one-key-for-every-bucket.md) | 3 | An indexer uses one pair of keys for every bucket, even a public one | Fixed |
 | [Z7026](Z7026-a-power-cut-looks-like-a-new-disk.md) | 3 | After a power cut under ClickHouse, an indexer checks every row, and gives no statements meanwhile | Fixed |
 | [Z7740](Z7740-a-snapshot-draws-the-same-nonce.md) | 1 | A holder whose randomness goes back draws one nonce for two requests | Fixed |
+| [Z7742](Z7742-holders-pay-an-old-order-again.md) | 1 | After founding again, a shared account pays an old order again | Fixed |
 | [Z7741](Z7741-hibernation-puts-a-ticket-on-disk.md) | 1 | Hibernation puts a nonce's ticket on the disk | Fixed |
 | [Z7040](Z7040-a-reload-ends-the-unit.md) | 2 | A reload just after a start ends the service for good | Fixed |
 | [Z7041](Z7041-an-absent-vault-keeps-the-unit-down.md) | 2 | A packaged validator stays down if it starts while its vault's volume is away | Fixed |

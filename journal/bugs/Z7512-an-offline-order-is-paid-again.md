@@ -10,7 +10,7 @@
 
 **The fix.** The wallet, the keyring and the offline wallet all ask `former::check_knows_past`. An offline folder never learns what took its slots, so its old outbox proves nothing. A draft with a reference needs the owner's file, or `--not-paid-before`.
 
-The holders of a shared account sign through the same code, but always as with `--not-paid-before`. They check no reference on any network, and that has not changed.
+The holders of a shared account sign through the same code, but always as with `--not-paid-before`. They check no reference on any network, which [Z7742](Z7742-holders-pay-an-old-order-again.md) has since changed for a network that was founded again.
 
 **The cost.** On such a network, each offline folder is refused its first reference.
 

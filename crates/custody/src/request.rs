@@ -123,8 +123,7 @@ impl Cosigner<'_> {
             self.identity.seat(&group.holders)?,
             usize::from(group.threshold),
         );
-        // No folder of a shared account pays links.
-        let mut wallet = OfflineWallet::open(self.folder, self.network.clone())?.not_paid_before();
+        let mut wallet = OfflineWallet::open(self.folder, self.network.clone())?.shared();
         wallet.check(draft)?;
         let bytes = draft.transfer.signable(self.network).to_bytes();
         verify(approvals, &group.holders, context)?;

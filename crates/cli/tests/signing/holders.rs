@@ -147,6 +147,35 @@ fn a_replaced_holder_takes_nothing_that_comes_later_to_the_old_address() {
     assert_eq!(net.balance(cold), 50_001, "the leaver took money");
 }
 
+/// Bug Z7742.
+#[test]
+fn no_order_is_paid_again_after_a_new_founding_without_a_holders_word() {
+    let net = Net::start(AS_LOCALNET);
+    run(&net, &examples()[..3].concat());
+    let (cold, bob) = (cold(&net), net.address("bob"));
+    let order = |name: &str| {
+        format!(
+            "draft {bob} 5 --from {cold} --reference {}",
+            name.repeat(16)
+        )
+    };
+    net.run(&order("ab")).ok();
+    sign_by(&net, ["finance", "legal"], "draft.json");
+    net.run("finish signed.json").ok();
+
+    let net = net.founded_again_as_it_is(&[cold]);
+    net.run(&format!("draft {bob} 5 --from {cold}")).ok();
+    sign_by(&net, ["security", "legal"], "draft.json");
+    net.run("finish signed.json").ok();
+    net.run(&order("ab")).ok();
+    for name in ["security", "legal"] {
+        let refusal = sign(&net, name, "draft.json").fails("founded again");
+        let (_, word) = refusal["error"].as_str().unwrap().rsplit_once(' ').unwrap();
+        fs::write(net.path(word), "").unwrap();
+        sign(&net, name, "draft.json").ok();
+    }
+}
+
 /// Bug Z7027.
 #[test]
 fn neither_a_missing_file_nor_an_old_one_passes_for_a_new_ceremony() {

@@ -217,6 +217,7 @@ pub struct OfflineWallet {
     outbox: Outbox,
     witness: Witness,
     not_paid_before: bool,
+    is_shared: bool,
 }
 
 impl OfflineWallet {
@@ -231,6 +232,7 @@ impl OfflineWallet {
             file,
             outbox,
             not_paid_before: false,
+            is_shared: false,
         })
     }
 
@@ -238,6 +240,14 @@ impl OfflineWallet {
     pub fn not_paid_before(self) -> Self {
         Self {
             not_paid_before: true,
+            ..self
+        }
+    }
+
+    /// This wallet, as one holder's of several. Others sign slots without it, so those raise no doubt.
+    pub fn shared(self) -> Self {
+        Self {
+            is_shared: true,
             ..self
         }
     }
@@ -305,7 +315,9 @@ impl OfflineWallet {
             if may_be_order && !self.not_paid_before {
                 former::check_unpaid(&self.folder, &self.network, &[asked], Chooser::Program)?;
                 former::check_knows_past(&self.folder, &self.network, Signer::Offline)?;
-                history::check(&books, draft, draft.debited(&self.network, &counters))?;
+                if !self.is_shared {
+                    history::check(&books, draft, draft.debited(&self.network, &counters))?;
+                }
             }
             let mut ours = books.tally()?.unwrap_or_default();
             if draft.thaw.is_none() && ours.next >= transfer.lane().first() + Lane::LAST_COUNT {
