@@ -15,8 +15,8 @@ What a gateway has let go is only in its memory, which is bounded.
 A validator denies no receipt for a slot that it has locked. So a gateway that has forgotten is [wary](../../crates/gateway-rules/src/pool/doubts.rs): it looks up each sender's first slot, and forwards the transfer only once a quorum has denied the receipt.
 Otherwise the holders finish theirs, and the rival gets `conflict`. No liar can hold a payment up by that, unless its vote is needed anyway. It ends once a quorum has shown no locks, or has voted for 10 s.
 
-**What is left.** Holders that need longer to finish. Senders beyond 1,024 at once. Validators of `619b9194`, which deny such a receipt. And a lock that a quorum lacks, whose holders then race the rival, as a second gateway would.
-The wait cannot be endless, since a lookup does not show whether the lock is on the very transfer that waits.
+**What that left.** Holders that need longer to finish. Senders beyond 1,024 at once. Validators of `619b9194`, which deny such a receipt. And a lock that a quorum lacks, whose holders then race the rival, as a second gateway would.
+The wait could not be endless, since a lookup does not show whether the lock is on the very transfer that waits.
 
 | Option | Why not |
 |---|---|
@@ -30,6 +30,30 @@ On a busy network, a gateway's payments take [one more round trip](../decisions/
 
 ## Tests
 
-In `gateway-rules/tests/gateway/rivals.rs`, `a_restart_does_not_free_the_slot` and `a_memory_that_overflows…` pass. `a_restart_does_not_free_a_slot_that_its_holders_cannot_finish` is expected to fail.
+In `gateway-rules/tests/gateway/rivals.rs`, `a_restart_does_not_free_the_slot` and `a_memory_that_overflows…` pass. The later ones are [below](#asking-what-is-locked).
 
 [One proof](../decisions/held-money.md) now covers the held money, for any ledger with one round of votes. A second reader, which is a model, [refused it for this bug](../runs/checking-the-proofs-again.md#refused).
+
+## Asking what is locked
+
+On 2027-01-10 the limit of 10 s was taken off the wait. No message changed, so validators of 0.3.0 answer as any do.
+
+- **A sender that is held back stays so** when the spell ends. Only evidence frees it.
+- **After a second, the gateway [asks](../../crates/gateway-rules/src/pool/inquiries.rs) every validator for that sender's locks.** A transfer goes once a quorum has shown no *other* in its slot. So the very transfer that is locked goes then, and no longer waits for the holders.
+- **A rival that was shown a lock is remembered as in doubt,** so a wallet that gets `pending` and sends it again is held again.
+- **The spell's 10 s do not run while more than `f` say that they are cut off from their peers with locks.**
+
+The option that lost above believed one validator's lock. Here a shown lock only withholds that validator's assent. A transfer that waits has no quorum without an objector or a silent one, so a liar holds up no payment or cancel unless its vote is needed anyway. All that it can add is one lookup. No second reader has checked this.
+
+| Option | Verdict |
+|---|---|
+| Count "I hold the same" as a denial of the slot | Unsound. A denial frees the later slots too, and one of those may hold a rival. So each transfer is freed by itself |
+| Put the lock in the reply to a lookup | It needs a new version of the wire, and shows one slot of a run |
+| Never end the spell on a busy network | Every payment would take one more round trip, for ever |
+| Let any one stranded validator prolong the spell | One liar could then impose that cost. And a quorum denies the locks of `f` anyway |
+
+**The cost.** Nothing is added to a payment that is not held back for a second. At most 32 senders are asked about at once, each at most once in 3 s. A rival of a lock that nobody can finish gets `pending` for as long as that lasts, where it used to split the votes. A gateway that starts while over `f` are stranded keeps its extra round trip until they are not. None of this was timed on real processes.
+
+**What is left.** A rival that first comes after the spell, while holders that have their peers are still slow: no status says how old a validator's locks are. Senders beyond 1,024 at once. And a lock that only `f` hold.
+
+`a_restart_does_not_free_a_slot_that_its_holders_cannot_finish` was expected to fail, and now passes unchanged. The four tests after it cover retries, stranded holders, a rival later in the run, and a liar. `a_late_rival_waits_for_holders_that_are_only_slow` is expected to fail. No test has a later lane.

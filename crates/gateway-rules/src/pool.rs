@@ -12,6 +12,7 @@
 mod batches;
 mod doubts;
 mod homes;
+mod inquiries;
 mod leaving;
 mod retries;
 mod schedule;
@@ -34,6 +35,7 @@ use super::{
 };
 use doubts::Doubts;
 use hashbrown::HashMap;
+use inquiries::Inquiries;
 use lantern_core::SWEEP_INTERVAL;
 use lantern_protocol::{Lane, SignedTransfer, Slot, api::Code};
 use lantern_safety::Instant;
@@ -70,6 +72,7 @@ pub struct Pool {
     senders: HashMap<Lane, Box<Sender>, ahash::RandomState>,
     schedule: Schedule,
     doubts: Doubts,
+    inquiries: Inquiries,
     /// The reads that stalled senders need, until the caller takes them.
     pub to_read: Vec<(Client, FundsRead)>,
     /// The turns that senders keep, and until when.
@@ -93,6 +96,7 @@ impl Pool {
             senders: HashMap::with_hasher(context.hasher()),
             schedule: Schedule::new(context.hasher()),
             doubts: Doubts::new(context),
+            inquiries: Inquiries::default(),
             to_read: Vec::new(),
             kept_turns: HashMap::with_hasher(context.hasher()),
             next_sweep: Instant::ZERO,

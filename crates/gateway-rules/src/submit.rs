@@ -157,6 +157,7 @@ impl Submit {
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
         match self.rounds.get_mut(&id) {
             Some(round) => round.hear(context, from, reply),
+            None if self.pool.awaits(id) => self.pool.hear(context, from, id, reply),
             None => self.lookups.hear(from, id, reply),
         }
     }

@@ -112,6 +112,9 @@ pub mod pool {
     use lantern_core::Backoff;
     use lantern_protocol::MAX_RUN;
 
+    /// For how many senders in doubt validators are asked for their locks at once. Each answer can hold a whole run.
+    pub const MAX_INQUIRIES: usize = 32;
+
     /// A wallet with much to send waits for one lot's receipts before it sends the next. If each lot joined the back
     /// of the queue, a backlog would delay the wallet many times over. So a sender whose last run was at least this
     /// long keeps its turn until the second sweep after its last receipt.

@@ -104,6 +104,9 @@ impl Pool {
                     self.drop_sender(context, address, &Code::Pending.into());
                     continue;
                 }
+                if is_stalled {
+                    self.inquiries.begin(context, sender);
+                }
                 (runs.to_clear).push((sender.owner.client, slot, is_stalled || sender.has_rival));
                 let until = now + SWEEP_INTERVAL;
                 self.schedule.set_state(sender, State::BackingOff { until });

@@ -2,13 +2,13 @@
 //!
 //! The gateway cannot know what they hold, but they do: one denies no receipt for a slot that it has locked, and it has the
 //! lock finished by itself. So there is one rule. **A transfer for a slot in doubt goes only once a quorum has denied that
-//! slot's receipt.** Otherwise the holders finish theirs, and its receipt is the answer. Links keep their order, so a
-//! denial comes after every batch that went before.
+//! slot's receipt, or has [shown](super::inquiries) no rival.** Otherwise the holders finish theirs, and its receipt is the
+//! answer. Links keep their order, so a denial comes after every batch that went before.
 //!
 //! A slot is in doubt if the gateway has let go of another transfer for it. Every slot is, for a *spell* after it has
 //! forgotten those, at a restart or an overflow. A spell ends once a quorum has shown that it has no locks, or has had the
-//! time to finish them. A gateway that is cut off can check nothing, so it says [`SiblingMessage::Reconnected`] before it
-//! passes anything more, and its siblings have a spell for what they are passed.
+//! time and the peers to finish them. Its end frees no sender that it has held back. A gateway that is cut off can check nothing,
+//! so it says [`SiblingMessage::Reconnected`] before it passes anything more, and its siblings have a spell for what they are passed.
 //!
 //! What was let go is never offered to anyone, since its owner may have called it off. A call-off is the exception: it is
 //! the owner's last word on its slot, so it takes the place of the payment, which is then handed the call-off.
@@ -31,25 +31,28 @@ pub struct Doubts {
 
 struct Spell {
     forgot: Instant,
-    /// When this gateway last had no quorum that could vote, if that was later.
-    had_no_voters: Instant,
+    /// When validators last could not finish their locks, if that was later.
+    could_not_finish: Instant,
 }
 
 impl Spell {
     fn beginning(now: Instant) -> Self {
         Self {
             forgot: now,
-            had_no_voters: now,
+            could_not_finish: now,
         }
     }
 
     /// Returns whether it is over.
     fn tick(&mut self, context: &Context) -> bool {
-        if !context.peers.has_voters(context.now) {
-            self.had_no_voters = context.now;
+        // The locks of `f` or fewer do not stop a quorum's denial, and that many may be lying.
+        if !context.peers.has_voters(context.now)
+            || context.peers.stranded(context.now).len() > context.network.faults()
+        {
+            self.could_not_finish = context.now;
         }
         context.peers.had_no_locks_since(self.forgot)
-            || context.now >= self.had_no_voters + ROUND_LIFETIME
+            || context.now >= self.could_not_finish + ROUND_LIFETIME
     }
 }
 
@@ -116,11 +119,12 @@ impl Doubts {
 
     /// The slot whose receipt a quorum must deny, before the sender's next run may go.
     pub fn slot_to_clear(&self, context: &Context, sender: &Sender) -> Option<Slot> {
-        if self.own.is_none() && self.for_siblings.is_none() && !sender.has_rival {
+        let is_all_in_doubt = self.own.is_some() || sender.held_back_for.is_some();
+        if !is_all_in_doubt && self.for_siblings.is_none() && !sender.has_rival {
             return None;
         }
         let is_in_doubt = |pooled: &&Pooled| {
-            self.own.is_some()
+            is_all_in_doubt
                 || pooled.sendings.is_in_doubt()
                 || (self.for_siblings.is_some() && pooled.is_from_a_sibling(context))
         };

@@ -14,7 +14,9 @@ use crate::{
     sibling_message::Passed,
     tuning::{overload::STALE_AFTER, pool as tuning},
 };
-use lantern_protocol::{BASE_DEPTH, Lane, MAX_RUN, SignedTransfer, Slot, api::QueueCause};
+use lantern_protocol::{
+    BASE_DEPTH, Lane, MAX_RUN, SignedTransfer, Slot, Transfer, api::QueueCause,
+};
 use lantern_safety::{Duration, Instant};
 use smallvec::{SmallVec, smallvec};
 use std::collections::VecDeque;
@@ -30,6 +32,8 @@ pub struct Pooled {
     pub(super) sendings: Sendings,
     /// Whether it has waited here, and not at a sibling. In a backlog, siblings were then told so.
     is_announced: bool,
+    /// Whether a quorum has [shown](super::inquiries) no other transfer in its slot.
+    pub(super) is_unopposed: bool,
     tickets: SmallVec<[(Ticket, Client); 2]>,
 }
 
@@ -47,6 +51,7 @@ impl Pooled {
             client: by.owner.client,
             sendings,
             is_announced: false,
+            is_unopposed: false,
             tickets: smallvec![(by.ticket, by.owner.client)],
         }
     }
@@ -228,6 +233,12 @@ impl Sender {
         }
     }
 
+    /// This very `transfer`, if it is here.
+    pub fn get_mut(&mut self, transfer: &Transfer) -> Option<&mut Pooled> {
+        let index = self.find(transfer.sequence).ok()?;
+        Some(&mut *self.transfers[index]).filter(|it| it.signed.transfer == *transfer)
+    }
+
     /// The transfers that its receipts bring no nearer, since one before them is missing.
     pub fn beyond_a_gap(&self) -> impl Iterator<Item = &Pooled> {
         let numbered = self.transfers.iter().zip(self.settled_below..=u64::MAX);
@@ -239,7 +250,8 @@ impl Sender {
     pub fn unchecked(&self) -> impl Iterator<Item = &Pooled> {
         (self.transfers.range(..self.run_length()))
             .take_while(|pooled| pooled.sequence() < self.cleared_from)
-            .filter_map(|pooled| pooled.sendings.batched.is_none().then_some(&**pooled))
+            .filter(|pooled| pooled.sendings.batched.is_none() && !pooled.is_unopposed)
+            .map(|pooled| &**pooled)
     }
 
     /// A quorum has denied the receipt for `sequence`.

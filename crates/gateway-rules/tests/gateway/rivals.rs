@@ -404,12 +404,74 @@ fn a_memory_that_overflows_in_an_outage_does_not_free_the_slot() {
     assert_held_back(world, rivals);
 }
 
-/// What is left of Z1581.
+/// Bug Z1581.
 #[test]
-#[should_panic(expected = "the rival was forwarded")]
 fn a_restart_does_not_free_a_slot_that_its_holders_cannot_finish() {
     let (mut world, [_, rival]) = restart();
     world.run(20_000);
+    assert!(!was_sent(&world, &rival), "the rival was forwarded");
+}
+
+/// It has [restarted], and the holders say that they hear every peer. So the gateway's spell ends after 10 s.
+fn restarted_beside_slow_holders() -> (World, [SignedTransfer; 2]) {
+    let (mut world, rivals) = restarted();
+    world.validators.iter_mut().for_each(|it| it.peers = 3);
+    (world, rivals)
+}
+
+/// Bug Z1581.
+#[test]
+fn a_rival_that_was_held_back_stays_so_however_often_it_is_sent_and_the_locked_one_goes() {
+    let (mut world, [first, rival]) = restarted_beside_slow_holders();
+    for _ in 0..3 {
+        world.submit(0, 2, vec![rival]);
+        assert_eq!(await_answer(&mut world), Code::Pending);
+    }
+    assert!(!was_sent(&world, &rival), "the rival was forwarded");
+
+    world.submit(0, 1, vec![first]);
+    world.run(3_000);
+    assert_eq!(world.confirmed[0].0, first.transfer);
+}
+
+/// Bug Z1581.
+#[test]
+fn a_late_rival_waits_for_holders_that_are_cut_off_from_their_peers() {
+    let (mut world, [_, rival]) = restarted();
+    world.run(60_000);
+    world.submit(0, 2, vec![rival]);
+    world.run(20_000);
+    assert!(!was_sent(&world, &rival), "the rival was forwarded");
+}
+
+/// Bug Z1581.
+#[test]
+fn a_locked_transfer_does_not_clear_the_rival_behind_it() {
+    let (mut world, [first, _]) = restarted_beside_slow_holders();
+    let [second, rival] = [2, 3].map(|to| world.transfer(1, 1, to, 1));
+    (world.validators[..2].iter_mut()).for_each(|it| it.lock(second));
+    world.submit(0, 1, vec![first, rival]);
+    world.run(20_000);
+    assert!(!was_sent(&world, &rival), "the rival was forwarded");
+}
+
+#[test]
+fn a_liar_that_shows_a_rival_does_not_hold_up_the_locked_transfer() {
+    let (mut world, [first, rival]) = restarted();
+    world.validators[3].lock(rival);
+    world.submit(0, 1, vec![first]);
+    world.run(3_000);
+    assert_eq!(world.confirmed[0].0, first.transfer);
+}
+
+/// What is left of Z1581. No status says how old a validator's locks are.
+#[test]
+#[should_panic(expected = "the rival was forwarded")]
+fn a_late_rival_waits_for_holders_that_are_only_slow() {
+    let (mut world, [_, rival]) = restarted_beside_slow_holders();
+    world.run(20_000);
+    world.submit(0, 2, vec![rival]);
+    world.run(5_000);
     assert!(!was_sent(&world, &rival), "the rival was forwarded");
 }
 
