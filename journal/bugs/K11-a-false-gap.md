@@ -174,3 +174,26 @@ With a cursor and no word on what is held, an SDK can settle nothing, and says o
 
 The lost tests are restored in two halves. `feed.rs` demands one gap from a gateway whose quorum has lost its feeds, and from one that lost a stretch of a busy shop's. `a_busy_shop_that_gives_no_sum_…`, in `cli/tests/credits.rs`, gives such a gap to an SDK that was told no sum, beside real validators. It demands no gap unless a payment is hidden.
 That holds only for an account that had nothing before its feed began. `so_is_one_that_had_money_…` is expected to fail. No one test joins a wiped quorum to an SDK.
+
+## Remembering the payees of what is pruned
+
+A sixth try, on 2027-01-10. **It works for an idle account, and was not landed.** [The patch](../decisions/pruned-payees-trial.patch) has about 100 lines, with its test.
+
+The lead was a Bloom filter for each pruned segment. The patch is simpler: a validator keeps 65,536 cells, by a payee's prefix, each with the index of the last entry that named it. If no account of a poll was named since the cursor, the answer is an empty page up to the end, and no disk is read.
+That is the very page that the whole log would have given, so it trusts nobody more, and no message changes. A jump to a checkpoint is still a gap, and so is any cursor from before this start.
+
+| On the real validator's rules, in the simulator, after a prune | Without it | With it |
+|---|---|---|
+| An account that was paid in the pruned stretch | Gap | Gap |
+| One that was last paid before its cursor | Gap | **None** |
+| The same, in one poll with a paid account | Not run | Gap |
+| The same, after the validator restarts | Not run | Gap |
+
+What that showed, by reading and arithmetic:
+
+- **It does not mend the test that is expected to fail.** That shop is busy, and so were the subscribers of the false gaps that the outside check saw. Their payments *are* in the pruned stretch. They were shown them by another source, or before they left. Only a count and a hash of credits, or the SDK's sum, can tell that.
+- **A page has one `gap` for all of its accounts,** and a gateway's watch names every subscriber's. One busy shop at that gateway spoils it for all. The gateway would have to ask again for each subscriber that lost a stretch, or the reply would have to name the accounts, which changes the wire. A filter for each segment has both flaws too.
+- **The cells fill.** After `m` other payees, an idle account is spared with odds of `e^(-m / 65,536)`. A million payees would need about 80 MB for nine in ten. A filter for each segment is smaller, but must be stored to outlast a restart.
+- It writes a cell for each transfer on the thread that votes, which is [the bottleneck](Z4400-an-attack-fills-gateways.md). That was not timed, and no second reader has seen the patch.
+
+So it would add a mechanism on the hot path, and spare only a lone idle subscriber. It is worth taking up together with a `gap` for each account.
