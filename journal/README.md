@@ -354,3 +354,22 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../ch
 | [Replacing a validator](proposals/design-replacing-a-validator.md) | Changing the committee without consensus. A validator that loses its disk meanwhile allows a double spend. | Unsound |
 | [Spending past a contested slot](proposals/design-spending-past-a-contest.md) | Freeing most of a frozen account's money. It can overdraw the account. | Unsound |
 | [News on credit](proposals/news-on-credit.md) | Bounding the halt that attackers can cause by spoiling checkpoints. It is built, and says which conditions for merging it has met. | A record |
+
+## Words
+
+The code and the journal use these, beside those of [the glossary](../docs/glossary.md).
+
+| Word | Meaning |
+|---|---|
+| **rules** | The state machines of a validator or a gateway, which do no I/O. |
+| **Δ**, **W** | The genesis's `skew_ms` and `delay_ms`. |
+| **floor** | The lowest life of a seat under which a validator still signs. |
+| **bond** | A quorum's backings of a roster's draft. |
+| **straggler** | A run that some validator refused, and that only a silent one could still get certified. |
+| **dormant** | A lock that follows a gap in its account's sequence, or that the balance does not pay for. |
+| **reach**, **ceiling** | The most that a lane's locks could spend, and the limit that a locked opening puts on lower lanes. |
+| **undo horizon** | The moment up to which a validator never undoes anything for a cut. |
+| **voting reserve** | Room on the disk that a full validator spends only while payments fail without it. |
+| **entry** | A certificate with its transfers. |
+| **twin** | A second process that runs with a validator's key. |
+| **patience** | A timeout, in the lab. |
