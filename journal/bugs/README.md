@@ -1204,3 +1204,4 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7670](Z7670-a-forged-checkpoint-makes-money.md) | 2 | Retired keys and one liar can make money, and stop every validator | Partly fixed |
 | [Z7690](Z7690-the-lab-runs-out-of-files.md) | 3 | The lab runs out of files, and cannot judge a run that has stalled | Fixed |
 | [Z7691](Z7691-a-recovery-is-slower-than-0.2.0s.md) | 3 | A plain recovery takes 10 s, where that of 0.2.0 took 7 | Partly fixed |
+| [Z7780](Z7780-an-unlisted-gateways-feed-falls-behind.md) | 3 | An unlisted gateway's feed falls far behind, while it pays and reads promptly | Open |
