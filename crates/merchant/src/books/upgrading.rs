@@ -1,6 +1,12 @@
 //! A restore or a failover can bring back an older version of the books while the service runs. They are migrated again.
 
-use super::{Books, migrations::VERSION, open_totals, pool::Pool, standing::lineage};
+use super::{
+    Books,
+    migrations::{self, VERSION},
+    open_totals,
+    pool::Pool,
+    standing::lineage,
+};
 use crate::Error;
 use lantern_protocol::Network;
 use std::time::Duration;
@@ -34,6 +40,8 @@ impl Books {
         tracing::warn!("the books have gone back to an older version, and are being migrated");
         let setup = Pool::connect(&self.config, network, 1).await?;
         let mut db = setup.begin().await?;
+        let cold = self.config.cold.as_ref().map(|it| it.account);
+        migrations::migrate(&mut db, cold).await?;
         open_totals(&mut db, &self.config, network.id()).await?;
         db.commit().await?;
         setup.close().await;
