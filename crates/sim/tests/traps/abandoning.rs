@@ -167,6 +167,7 @@ fn a_lasting_flood_from_new_addresses_delays_no_read_for_long_and_keeps_out_no_p
         let settle = Request::Certify(certificate.clone());
         cluster.tell(cluster.client(), 0..4, settle);
         assert!(certificate.votes.len() >= 3);
+        assert!(certificate.votes.iter().all(|it| it.shortfalls.is_empty()));
     };
     for nth in 0..50 {
         pay(&mut cluster, 4..104, nth, SHOP);
@@ -193,7 +194,8 @@ fn a_lasting_flood_from_new_addresses_delays_no_read_for_long_and_keeps_out_no_p
                 let (from, batch) = (cluster.add_client(), Vec::from_iter(batch));
                 let id = cluster.tell(from, [0], Request::Vote(cluster.batch(&batch)));
                 let reply = cluster.await_reply(id, cluster.now() + 100);
-                assert!(matches!(reply, Some((_, Reply::Vote { .. }))), "{reply:?}");
+                let is_whole = matches!(&reply, Some((_, Reply::Vote { refusals, .. })) if refusals.is_empty());
+                assert!(is_whole, "{reply:?}");
             }
         }
         cluster.run(50);
@@ -204,6 +206,58 @@ fn a_lasting_flood_from_new_addresses_delays_no_read_for_long_and_keeps_out_no_p
     cluster.read(SHOP, ALL).unwrap();
     let took = cluster.now() - began;
     assert!(took < 2_000, "the read took {took} ms");
+}
+
+/// So many strangers' accounts from 4 on lock 16 payments to the shop at validator 0 that it is crowded.
+const CROWD: usize = 1_024;
+
+fn crowded_shop() -> Cluster {
+    let balances = vec![100; 4 + CROWD + 3_000];
+    let mut cluster = Cluster::new(Founding::new(4, &balances, Parameters::default()));
+    scatter(&mut cluster);
+    for first in [4, 4 + CROWD / 2] {
+        let slots = (first..first + CROWD / 2).flat_map(|id| (0..16).map(move |nth| (id, nth)));
+        let pay = |(sender, nth)| cluster.founding.transfer(sender, nth, SHOP, 1);
+        let (batch, from) = (Vec::from_iter(slots.map(pay)), cluster.add_client());
+        cluster.tell(from, [0], Request::Vote(cluster.batch(&batch)));
+    }
+    cluster.run(100);
+    cluster
+}
+
+/// How many a new gateway is refused, of 2,000 payments to the shop and 1,000 to Bob. Each of Bob's must be accepted.
+fn refused_of_a_burst(cluster: &mut Cluster) -> usize {
+    let payee = |sender| if sender % 3 == 0 { BOB } else { SHOP };
+    let pay = |sender| cluster.founding.transfer(sender, 0, payee(sender), 1);
+    let batch = cluster.batch(&Vec::from_iter((4 + CROWD..4 + CROWD + 3_000).map(pay)));
+    let (vote, _) = cluster.vote(0, &batch).unwrap();
+    for shortfall in vote.shortfalls.iter() {
+        let refused = batch.batch.transfers()[usize::from(shortfall.run)];
+        assert_eq!(refused.recipient, cluster.founding.address(SHOP));
+    }
+    vote.shortfalls.len()
+}
+
+/// Bug Z7762.
+#[test]
+fn a_batch_that_pays_a_crowded_payee_loses_only_what_is_beyond_its_part() {
+    let refused = refused_of_a_burst(&mut crowded_shop());
+    assert!((1..2_000).contains(&refused), "{refused}");
+}
+
+/// Bug Z7762. A rival of each first payment empties its account.
+#[test]
+fn locks_that_can_never_settle_crowd_nobody() {
+    let mut cluster = crowded_shop();
+    let reserve = Parameters::default().reserve;
+    let rival = |sender| cluster.founding.transfer(sender, 0, ALICE, 100 - reserve);
+    let rivals = cluster.batch(&Vec::from_iter((4..4 + CROWD).map(rival)));
+    let certificate = cluster.collect(&rivals, &[1, 2, 3], &[]);
+    let entry = lantern_protocol::Entry::Batch(rivals.batch, certificate);
+    cluster.deliver(0, entry).unwrap();
+    cluster.run(2_000);
+    assert_eq!(cluster.validator(0).status().locked, CROWD as u64);
+    assert_eq!(refused_of_a_burst(&mut cluster), 0);
 }
 
 /// Ten validators, of which three lie and are stopped. Each of the returned batches pays the shop 2,048 times.

@@ -17,8 +17,8 @@ use crate::{
     },
 };
 use lantern_core::{PASS_INTERVAL, SWEEP_INTERVAL};
-use lantern_protocol::{SignedBatch, Slot, Transfer, wire::RequestError};
-use lantern_safety::{Accepted, Duration, Instant};
+use lantern_protocol::{SignedBatch, Slot, Transfer};
+use lantern_safety::{Accepted, Duration, Instant, Scope};
 use std::collections::BTreeMap;
 
 /// The locks that one vote took on one run. They count until the last of them settles.
@@ -97,12 +97,15 @@ impl Payees {
         payees.iter().filter(is_crowded).count()
     }
 
-    fn has_room(&self, address: u64, payees: &[u16]) -> bool {
-        let new = self.crowded(address, payees);
+    /// The leaves that pay crowded `payees` beyond the part of `address`.
+    fn excess(&self, address: u64, payees: &[u16]) -> Vec<usize> {
         let (brought, crowding) =
             (self.callers.get(&address)).map_or((0, 0), |it| (it.brought, it.crowding));
         let part = (SHARED_ALLOWANCE / (self.crowders + 1)).max(1);
-        new == 0 || crowding + new <= brought / SWEEPS_REMEMBERED + part
+        let room = (brought / SWEEPS_REMEMBERED + part).saturating_sub(crowding);
+        let is_crowded =
+            |&leaf: &usize| self.open[usize::from(payees[leaf])].is_crowded_for(address);
+        (0..payees.len()).filter(is_crowded).skip(room).collect()
     }
 
     /// Counts again, for the `runs` that are still open.
@@ -123,23 +126,22 @@ impl Payees {
 }
 
 impl Replica {
-    /// Refuses a stranger's batch that would add more than its part to a crowded payee.
-    pub(super) fn check_payees(
+    /// How much of a stranger's batch may get a vote, if it would add more than its part to a crowded payee. Anyone can put such
+    /// transfers in an honest gateway's batches, so the others in them must not suffer.
+    pub(super) fn scope_beside_crowds(
         &mut self,
         from: Source,
         signed: &SignedBatch,
-    ) -> Result<(), RequestError> {
+    ) -> Option<Scope> {
         let Source::Stranger(address) = from else {
-            return Ok(());
+            return None;
         };
         let payees = self.payees_of(signed.batch.transfers());
-        if !self.payees.has_room(address, &payees) {
-            self.count_payees();
+        if self.payees.excess(address, &payees).is_empty() {
+            return None;
         }
-        match self.payees.has_room(address, &payees) {
-            true => Ok(()),
-            false => Err(RequestError::Busy),
-        }
+        self.count_payees();
+        Some(Scope::HeldAt(self.payees.excess(address, &payees)))
     }
 
     pub(super) fn note_payees(&mut self, from: Source, signed: &SignedBatch, accepted: &Accepted) {
@@ -194,11 +196,12 @@ impl Replica {
         let rest = Duration((runs.len() / LOOKS_PER_MILLI) as u64);
         self.payees.count_at = now + PASS_INTERVAL.max(rest);
 
-        // No read waits for a frozen account.
+        // No read waits for a frozen account, or for dormant locks.
         runs.retain(|run| {
             now < run.counts_until
                 && self.safety.locks().has(run.last)
                 && !self.is_frozen(&run.last.lane())
+                && self.may_be_certified(&run.last.lane())
         });
         self.payees.runs = runs;
         self.payees.count();
