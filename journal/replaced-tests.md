@@ -2363,3 +2363,8 @@ In "Keep a store within its budget, and share what strangers fill". Nobody has j
 - `a_private_snapshot_takes_no_room_…` tries 18 and 27 GiB, which leave as much for ordinary use as 17 and 25 did. The test of the default budget demands 18 GiB.
 - `the_kernel_keeps_little_for_a_stranger_that_stops_acknowledging` read a buffer's limit, which assumed another cure. It now writes until a write stalls, with the same bound of 512 KiB.
 - The expected failures of Z4353 and Z4354 must now pass.
+
+## The verdict on the tests of pauses
+
+A model that made none of those changes read them, and judged each as strict. The planted bug `a-pause-is-a-peers-silence` now names another test, so nothing shows that `our_own_pause_is_no_silence_of_a_witness` can fail.
+It accepted the rule for pauses with named flaws, which are Z7790 to Z7792, and Z7603's argument as a choice and no limit.

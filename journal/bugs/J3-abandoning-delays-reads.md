@@ -64,15 +64,17 @@ An honest gateway has under a second in flight, so it fits. Whoever abandons mus
 |---|---|
 | One limit for all strangers | Tried above: it kept out 22 of 29 honest requests |
 | A hard cap for each payee | Argued: whoever keeps a popular shop at its cap would have every unlisted gateway's batches refused |
-| Refuse only the runs that pay it | It needs a new reason for a refusal, which gateways of 0.3.0 cannot read |
+| Refuse the whole batch | Built first, and was [Z7762](Z7762-a-crowded-payee-shuts-out-a-gateway.md). Only the runs beyond its part are refused now |
 | Count an address's own locks against it too | Built first. Three older traps failed: one unlisted gateway that pays one shop in a backlog was refused, though its own limit already bounds it |
 | A fixed free part for each address | Argued: 64 each lets 312 new addresses a second outrun finishing again |
 
 In the simulator, a new address abandoned 4,096 transfers to one shop every 100 ms, for 6 s. Each validator held up to 124,016 locks before, and holds under 32,768 now. The shop's read takes under 2 s.
 Meanwhile an unlisted gateway paid that shop 1,000 times a second, and newcomers paid it once, and another account 199 times. None was refused.
 
-**What it cost.** While a payee is crowded, an unlisted gateway that is new, or whose traffic leaps, is told `Busy` for a whole batch that pays it more than its part. Listed gateways are not counted. A stranger's transfer costs two more hashes, and one more look at its lock.
+**What it cost.** While a payee is crowded, an unlisted gateway that is new, or whose traffic leaps, must send again what pays it beyond its part. Listed gateways are not counted. A stranger's transfer costs two more hashes, and one more look at its lock.
 
 **What is left.** The limit is each validator's. Strangers that leave other locks at each still add up: among ten the read took 4.2 s, and among 100 it would be about a minute, by arithmetic. Liars' locks are limited as before. Over 20,000 new addresses a second can still outrun finishing, which is [Z71](Z71-a-flood-from-many-addresses.md).
 
 `new_addresses_that_each_abandon_a_batch…` and `a_lasting_flood_from_new_addresses…` fail without it. `strangers_that_flood_each_validator_apart…` is expected to fail.
+
+A tester, which is a model, flooded one shop among four real validators, once for each build, while whole batches were still refused. The shop's slowest read took 2.3 s, against 41.9 s on 0.3.0. The slowest honest payment took 1.4 s against 0.4 through an unlisted gateway, and 0.14 s against 0.18 through a listed one.

@@ -1073,6 +1073,12 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7624](Z7624-a-deposit-link-after-a-reference.md) | 3 | After `pay --reference`, that deposit link is refused for the same amount | Fixed |
 | [Z7560](Z7560-a-share-that-never-ends.md) | 2 | Finishing's share keeps a flood waiting for over 30 s | Fixed |
 | [Z7561](Z7561-a-slow-clock-reopens-a-turn.md) | 2 | A clock that goes back can let two drafts become final | Open |
+| [Z7791](Z7791-a-dead-anchor-answers-no-survey.md) | 2 | A validator whose anchor dies shuts its port before it answers a survey | Fixed |
+| [Z7790](Z7790-a-spell-on-0.3.0-keeps-a-witness-dark.md) | 1 | After a spell on 0.3.0, a peer that was dark before it still counts as dark | Open |
+| [Z7792](Z7792-a-standing-word-excuses-every-witness.md) | 3 | Snapshots that are taken while an operator's word stands can spend twice | Open |
+| [Z7760](Z7760-a-lost-disk-ends-a-shunning.md) | 3 | An empty disk with a stale folder ends the shunning of a key that is in office | Open |
+| [Z7761](Z7761-an-approval-of-0.3.0-counts-as-revoked.md) | 3 | An approval that is given after going back to 0.3.0 is dropped at the next upgrade | Open |
+| [Z7762](Z7762-a-crowded-payee-shuts-out-a-gateway.md) | 2 | Locks that never settle keep a payee crowded, and an unlisted gateway's payments wait over 30 s | Fixed |
 | [Z7121](Z7121-what-a-new-founding-still-forgets.md) | 1 | After founding again, a shop forgets its keys and holds, and so does a new folder | Partly fixed |
 | [Z7000](Z7000-two-snapshots-clear-each-other.md) | 1 | Two resumed snapshots clear each other | Partly fixed |
 | [Z7090](Z7090-an-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot whose anchor is silent clears one that has none | Fixed |

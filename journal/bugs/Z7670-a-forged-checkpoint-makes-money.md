@@ -24,3 +24,5 @@ In 700 seeded runs, with 1,351 new keys and 771 installs, the hash of all effect
 [A second reader](../runs/second-readings-of-0.4.0.md#two-checks-on-checkpoints), a model, found that the checks harm nobody. It also stopped such a validator with a state that lists one row twice, which is left, and with a count that overflowed, which is mended.
 
 **The tests** are `a_quorum_of_retired_keys_and_a_liar_make_no_money` and the three after it, in [`traps/retired.rs`](../../crates/sim/tests/traps/retired.rs). The first two failed without the fix. The third shows what is left, and is expected to fail.
+
+**A tester,** a model, found no harm from the checks on real processes, in 59 changes of keys with newcomers, lost disks, damaged blobs and stores of 0.3.0. By reading, `node/src/refetch.rs` makes neither check as it replaces a damaged checkpoint.

@@ -139,7 +139,7 @@ pub fn trust(args: Args, alone: bool, out: Output) -> anyhow::Result<()> {
         &json!({ "validator": validator, "store": config.store }),
         format_args!(
             "Validator {validator} will count its own disk at its next start, if this user starts it before a reboot.\n\
-             If the disk may after all be an older copy, or another process may have voted, run `lantern recover` first, or money could be spent twice."
+             If the disk may after all be an older copy, or another process may have voted or may yet start from a snapshot, run `lantern recover` first, or money could be spent twice."
         ),
     );
     Ok(())

@@ -12,7 +12,7 @@ use crate::{
 };
 use lantern_store::Log;
 use lantern_validator_rules::{
-    Anchoring, Continuity, Held, Input, Restore, RowVersions, Step,
+    ANCHOR_DOWN_AFTER, Anchoring, Continuity, Held, Input, Restore, RowVersions, Step,
     anchor::{Displaced, Holder, Round, Row, Standing, Swap},
 };
 use std::{
@@ -29,6 +29,9 @@ const RETRY: Duration = Duration::from_millis(100);
 
 /// How long the anchor may fail before callers are turned away. A standby needs longer to take over and vote.
 const SHUT_AFTER: Duration = Duration::from_secs(10);
+
+// Bug Z7791. Paused peers wait for its answers to their surveys, which leave only once the rules call the anchor down.
+const _: () = assert!(ANCHOR_DOWN_AFTER.0 + 2_000 < SHUT_AFTER.as_millis() as u64);
 
 /// How often the anchor's thread, while it gets no round, looks whether the process is stuck.
 const LOOK_EVERY: Duration = Duration::from_secs(1);

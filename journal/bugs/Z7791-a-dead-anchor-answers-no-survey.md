@@ -1,0 +1,13 @@
+# Z7791: A validator whose anchor dies shuts its port before it answers a survey
+
+> 2027-01-10, `19b84eac`. Rank 2. **Fixed.**
+
+**Found by** a model, as a tester of the fixes.
+
+**How it showed.** Among four, two are paused for 10 s, and another's anchor dies just before they wake. In 5 runs of 20 nothing was paid until the database was back. It came with [Z7601](Z7601-a-slow-anchor-stops-others.md)'s fix.
+
+**Cause.** The rules called an anchor down after 10 s, and only then answered surveys. The driver turns callers away after 10 s too, so the two raced.
+
+**The fix.** The rules wait 7 s. **The cost:** a validator whose every round takes longer answers as one that doubts.
+
+**The test** is an assertion beside `SHUT_AFTER`, in [`anchor.rs`](../../crates/node/src/anchor.rs), which does not compile with the old figure. No test in CI plays the race.
