@@ -2348,6 +2348,25 @@ In "Mend the shop's last wrong answers, stalls and pages". A model that made non
 `wallet-rules/tests/turns.rs` only calls `errand`, the new name of what it called.
 
 Five tests in `cli/tests/treasury_lanes.rs` planted a deadlock, and relied on the treasury to sign into it, which is [Z7680](bugs/Z7680-the-treasury-signs-into-a-contest.md). A relay now hides the locks from it until it has sent that run. No assertion changed. A new test has the same set-up with nothing hidden.
+
+A model that made none of these changes judged them, as tester:
+
+| Test | Verdict | Since, in "Pay nothing that was called cancelled" |
+|---|---|---|
+| `a_process_that_is_stuck_marking_…` | Stricter on passing, but nothing tested a waiter's refusal | `a_waiter_whose_time_runs_out_…` does |
+| That a repeat does not wait | **Weaker:** it ran before the holder beat, so one that waited would have passed | It runs while the holder beats |
+| `turns.rs` | As strict | |
+| Five in `treasury_lanes.rs` | As strict. None has a contest that the treasury can see with twins, rival openings or a call-off | |
+| Two cancel tests in `keyrings.rs`, which `1a0b32d4` changed with no entry | **Weaker:** they dropped the paying call, where they had demanded that it fail | It must fail again, with its transfer signed. The keyring is opened anew before the cancel |
+
+That commit also changed three tests, which nobody has judged:
+
+- `cancelling_signs_no_rival_to_a_payment_that_another_device_has_locked` lists all that was sent. That now has the call-off of the next slot ([Z7753](bugs/Z7753-a-standby-finishes-what-was-cancelled.md)), and still no rival.
+- `cancelling_a_row_sends_none_of_the_rows_behind_it` demands `pending` while a later row holds the next slot, and `cancelled` once that is finished. It still demands that the cancel sends no row.
+- `a_process_that_is_stuck_marking_…` failed once under load, when the stuck call heard first that the other had sent its payment. That is now allowed. The ledger's order is demanded as before.
+
+The same tester copied Z5203's script, so that it lets markers through, loses only the payment, and demands that one was signed and lost. Its verdict is unchanged. The bug shows on 0.3.0, for `pay`, `payout` and keyrings, and in neither of two runs on `8526e44a`.
+
 In "Ask the past what is asked of the present, after founding again". A model that made none of the changes [accepted them](runs/reading-the-changes-to-rosters-and-lives.md#changed-tests).
 
 - The shops' tests of `founded_again.rs` have moved to `founded_again/shops.rs`. They, and four of wallets, now found the network again with its last balances, where they took its first. That had undone every payment, which old records now notice. Their assertions are the same.

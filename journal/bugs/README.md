@@ -1178,6 +1178,12 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7514](Z7514-a-wallet-speaks-for-a-keyring.md) | 1 | A wallet's whole outbox speaks for the keyring in its folder | Fixed |
 | [Z3307](Z3307-two-regions-two-gateways.md) | 2 | Devices in two regions choose different gateways | Partly fixed |
 | [Z7680](Z7680-the-treasury-signs-into-a-contest.md) | 2 | The treasury signs into a slot that its read shows contested | Fixed |
+| [Z7750](Z7750-a-link-expires-in-the-queue.md) | 3 | A link that expires in the queue is signed, and stops the wallet | Fixed |
+| [Z7751](Z7751-a-running-call-pays-what-was-cancelled.md) | 1 | A keyring's running call pays an id that `cancel` has just called cancelled | Fixed |
+| [Z7752](Z7752-a-keyrings-cancel-is-unsure.md) | 3 | A keyring's `cancel` is unsure about a transfer from before its payment was signed | Fixed |
+| [Z7753](Z7753-a-standby-finishes-what-was-cancelled.md) | 1 | Another folder's `finish` pays what was called cancelled | Partly fixed |
+| [Z7800](Z7800-a-wallets-list-pays-what-was-cancelled.md) | 1 | A wallet's list that began before a cancel pays the cancelled id | Fixed |
+| [Z7801](Z7801-typescript-pays-during-a-cancel.md) | 1 | In TypeScript, a call that begins during a cancel pays the order | Partly fixed |
 | [Z7681](Z7681-a-wallet-that-caught-up-does-not-look.md) | 2 | A wallet that caught up earlier signs a rival of a lock that it could see | Fixed |
 | [Z7517](Z7517-marked-payments-queue-too-long.md) | 3 | Payments with an id and a reference queue for the turn, and the later ones fail | Fixed |
 | [Z7518](Z7518-a-prune-ends-a-doubt.md) | 1 | After `lantern prune`, a shared row is called paid | Fixed |

@@ -29,6 +29,7 @@ use crate::{
 };
 use accounts::Accounts;
 use batches::Batches;
+use cancel::Cancels;
 use lantern_protocol::{Network, Receipt, Slot, Transfer};
 use std::{
     collections::HashMap,
@@ -94,6 +95,7 @@ struct Shared {
     sifting: tokio::sync::Mutex<usize>,
     survey: Survey,
     turns: Turns,
+    cancels: Cancels,
     batches: Batches,
     alone: Semaphore,
     /// The file without which opening balances have not passed screening, if they need one.
@@ -140,6 +142,7 @@ impl Keyring {
             asking_again: Default::default(),
             sifting: Default::default(),
             turns: Turns::default(),
+            cancels: Cancels::default(),
             batches: Batches::default(),
             alone: Semaphore::new(ALONE_AT_ONCE),
         };

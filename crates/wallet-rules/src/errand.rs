@@ -21,8 +21,10 @@ pub struct Books {
     pub is_restored: bool,
     /// The next slot as it was when this call last [looked](Errand::Look), and saw to what it found.
     pub looked_at: Option<u64>,
-    /// Whether a call-off has taken the slot in which this call had the payment pending.
+    /// Whether the payment was called off while this call ran.
     pub is_called_off: bool,
+    /// The slot of the payment, if it is being cancelled. What came before was found not to be it, when it was signed.
+    pub since: u64,
 }
 
 /// What to do next for one account.
@@ -88,7 +90,7 @@ impl Books {
     /// The slots that `row` has used, from the first for which the outbox has no receipt.
     pub fn gap(&self, row: &Row) -> Range<u64> {
         let unproved = (self.unproved.iter()).find(|it| row.sequences().contains(it));
-        row.used(&(unproved.copied().unwrap_or(0)..u64::MAX))
+        row.used(&(unproved.copied().unwrap_or(0).max(self.since)..u64::MAX))
     }
 }
 
@@ -110,8 +112,9 @@ impl Rules {
 
         let mut gaps = closed.iter().chain([top]).map(|row| books.gap(row));
         let gap = gaps.find(|gap| !gap.is_empty());
-        let alike = (books.certified.iter()).find(|it| asked.likeness(it) == Likeness::Alike);
-        let alike = alike.map(|it| it.transfer.sequence).or(books.changed);
+        let alike = (books.certified.iter()).filter(|it| asked.likeness(it) == Likeness::Alike);
+        let mut alike = alike.map(|it| it.transfer.sequence).chain(books.changed);
+        let alike = alike.find(|it| *it >= books.since);
         let hiding = self.hiding_place(closed, transfer.amount);
         let at = |sequence, transfer| Transfer {
             sequence,

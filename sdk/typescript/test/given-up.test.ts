@@ -159,6 +159,20 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
     assert.equal(received(), 0);
   });
 
+  test("is not paid by a call that begins before its cancel is answered (Z7801)", async (t) => {
+    const { outbox, open, lose, received } = await scene(t);
+    await lose((wallet) => wallet.pay(order(450)));
+    const wallet = open();
+    await outbox.withdraw(0);
+    const cancelling = wallet.cancel(transfer);
+    const retry = assert.rejects(wallet.pay(order(450)), { code: "cancelled" });
+    assert.equal((await cancelling).state, "cancelled");
+    await retry;
+    assert.equal(received(), 0);
+    await wallet.pay(order(450));
+    assert.equal(received(), 450);
+  });
+
   test("is not called cancelled if another device has paid its order (F1)", async (t) => {
     for (const winner of [callOff, { amount: "7" }]) {
       const { world, open, lose, elsewhere } = await scene(t);

@@ -100,7 +100,7 @@ fn paid_from_another(db: &Connection, account: u32, asked: Asked<'_>) -> Result<
     Ok(None)
 }
 
-/// The slot in which another folder may have paid the id of `asked` from `account`, with other terms.
+/// The last slot in which another folder may have paid the id of `asked` from `account`, with other terms.
 fn changed(db: &Connection, account: u32, asked: Asked<'_>) -> Result<Option<u64>> {
     let mut select = db.prepare_cached(
         "SELECT next.signed FROM sent AS it INDEXED BY stamps
@@ -110,8 +110,9 @@ fn changed(db: &Connection, account: u32, asked: Asked<'_>) -> Result<Option<u64
     let marker = asked.marker_of_key().map(|it| it.reference.0);
     let next = |row: &Row<'_>| Ok(column::<SignedTransfer>(row, 0)?.transfer);
     let all = select.query_map(params![account, marker], next)?;
-    let mut all = all.collect::<Result<Vec<_>>>()?.into_iter();
-    Ok((all.find(|it| asked.may_have_changed_from(it))).map(|it| it.sequence))
+    let all = all.collect::<Result<Vec<_>>>()?.into_iter();
+    let changed = all.filter(|it| asked.may_have_changed_from(it));
+    Ok(changed.map(|it| it.sequence).max())
 }
 
 pub fn note_restored(db: &Connection, accounts: &[u32]) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Paying: look in the outbox, read the account, do what the rules say, and again until the payment is decided.
 
-use super::{Keyring, Screened, outbox};
+use super::{Keyring, Screened, outbox, turns::Place};
 use crate::{
     Client, Error, Fate, Hint, Payment, Rows, format_money,
     former::{self, Chooser},
@@ -21,6 +21,15 @@ use tokio::{
 /// The longest key, in bytes.
 const LONGEST_KEY: usize = 1_024;
 
+/// What a call is for.
+#[derive(Clone, Copy)]
+pub(super) enum Call {
+    /// To pay or finish. It began after so many [cancels](super::cancel::Cancels) had been answered.
+    Pays(u64),
+    /// To [cancel](super::cancel) the payment in this slot. It ends where it would sign.
+    Cancels(u64),
+}
+
 /// One account, while a call has its turn.
 struct Payer<'a> {
     keyring: &'a Keyring,
@@ -39,8 +48,7 @@ struct Payer<'a> {
     looked_at: Option<u64>,
     /// The slot in which the payment was last pending, during this call.
     pending_at: Option<u64>,
-    /// Whether the call is to [cancel](super::cancel) the payment, and so ends where it would sign.
-    cancels: bool,
+    call: Call,
 }
 
 impl Keyring {
@@ -48,6 +56,14 @@ impl Keyring {
     /// a [key](Payment::key), which names it in the whole keyring. However often that is repeated, in any
     /// folder, it is paid once. Call this from many tasks at once: each account pays one at a time.
     pub async fn pay(&self, account: u32, payment: Payment) -> Result<Transfer, Error> {
+        self.pay_in(self.begin(), account, payment).await
+    }
+
+    fn begin(&self) -> Call {
+        Call::Pays(self.shared.cancels.count())
+    }
+
+    async fn pay_in(&self, call: Call, account: u32, payment: Payment) -> Result<Transfer, Error> {
         let key = payment.key.clone().unwrap_or_default();
         if key.trim().is_empty() {
             return Err(Error::BadKey(key, "is empty"));
@@ -57,7 +73,7 @@ impl Keyring {
             return Err(Error::BadKey(start, "goes on for over 1,024 bytes"));
         }
         self.check_opened(account)?;
-        let error = match self.take_turn(account, Some(payment), false).await {
+        let error = match self.take_turn(account, Some(payment), call).await {
             Ok(paid) => return Ok(paid.expect("it was asked for a payment")),
             Err(error) => error,
         };
@@ -81,6 +97,7 @@ impl Keyring {
         payments: Vec<(u32, Payment)>,
         mut progress: impl FnMut(usize),
     ) -> Vec<Result<Transfer, Error>> {
+        let call = self.begin();
         let keys = Vec::from_iter(payments.iter().map(|it| it.1.key.clone()));
         let (mut queues, mut places) = (Vec::new(), HashMap::new());
         for (index, (account, payment)) in payments.into_iter().enumerate() {
@@ -102,7 +119,7 @@ impl Keyring {
                 let (keyring, ended) = (self.clone(), ended.clone());
                 tasks.spawn(async move {
                     for (index, payment) in queue {
-                        _ = ended.send((index, keyring.pay(account, payment).await));
+                        _ = ended.send((index, keyring.pay_in(call, account, payment).await));
                     }
                 });
             }
@@ -150,7 +167,8 @@ impl Keyring {
     pub async fn finish(&self) -> Result<usize, Error> {
         let accounts = self.shared.outbox.run(outbox::pending_accounts).await?;
         let count = accounts.len();
-        let finishing = stream::iter(accounts).map(|account| self.take_turn(account, None, false));
+        let finishing =
+            stream::iter(accounts).map(|account| self.take_turn(account, None, self.begin()));
         let results: Vec<_> = finishing.buffer_unordered(MAX_BATCH).collect().await;
         match results.into_iter().find_map(Result::err) {
             Some(Error::Unanswered(hint)) => Err(Error::Pending(hint)),
@@ -159,39 +177,49 @@ impl Keyring {
         }
     }
 
-    /// Gives the transfer that has paid `payment`. There is none if this `cancels` it in time.
-    pub(super) async fn take_turn(
+    async fn take_turn(
         &self,
         account: u32,
         payment: Option<Payment>,
-        cancels: bool,
+        call: Call,
     ) -> Result<Option<Transfer>, Error> {
         let client = self.client.since(Instant::now());
+        let _turn = self.turn(account, &client).await?;
+        self.see_to(account, payment, call, &client).await
+    }
+
+    pub(super) async fn turn(&self, account: u32, client: &Client) -> Result<Place<'_>, Error> {
         let turn = timeout(client.time_left(), self.shared.turns.take(account)).await;
         let late = |_| Hint::own("an earlier payment from this account is still under way");
-        let _turn = turn.map_err(late).map_err(Error::Unanswered)?;
+        turn.map_err(late).map_err(Error::Unanswered)
+    }
 
+    /// For a `call` that has the account's turn. Gives the transfer that has paid `payment`, or none if that is cancelled in time.
+    pub(super) async fn see_to(
+        &self,
+        account: u32,
+        payment: Option<Payment>,
+        call: Call,
+        client: &Client,
+    ) -> Result<Option<Transfer>, Error> {
         let key = self.shared.branch.key(account);
         let asked = payment.map(|payment| {
             let payment = payment.stamped(key.address());
             let transfer = payment.transfer(key.address(), 0);
             (payment.key.unwrap_or_default(), transfer)
         });
-        if let Some((id, _)) = asked.as_ref().filter(|_| cancels) {
-            self.give_up(account, id, &client).await?;
-        }
         let mut payer = Payer {
             keyring: self,
             account,
             key,
-            client,
+            client: client.clone(),
             asked,
             refused: None,
             word_at: None,
             has_marked: false,
             looked_at: None,
             pending_at: None,
-            cancels,
+            call,
         };
         payer.run().await
     }
@@ -209,7 +237,7 @@ impl Payer<'_> {
     async fn run(&mut self) -> Result<Option<Transfer>, Error> {
         let (store, account) = (&self.keyring.shared.outbox, self.account);
         let rules = self.client.rules(self.key.address());
-        let mut has_surveyed = false;
+        let (mut has_surveyed, cancels) = (false, matches!(self.call, Call::Cancels(_)));
         loop {
             has_surveyed |= self.keyring.shared.survey.is_done();
             let asked = self.asked.clone();
@@ -224,11 +252,11 @@ impl Payer<'_> {
             }
             let own = (books.pending.iter()).find(|it| it.key == Some(self.id()));
             self.pending_at = own.map(|it| it.transfer.sequence).or(self.pending_at);
-            let winner = match self.pending_at.filter(|_| !self.cancels) {
-                Some(slot) => self.keyring.own_receipt(account, slot..=slot).await?,
-                None => None,
-            };
-            books.is_called_off = (winner.iter()).any(|it| it.transfer().reference == CALL_OFF);
+            let called_off = self.called_off().await?;
+            books.is_called_off = called_off.is_some();
+            if let Call::Cancels(slot) = self.call {
+                (books.since, self.pending_at) = (slot, Some(slot));
+            }
             let (turn, top) = match books.verdict(ask(&self.asked)) {
                 Some(turn) => (turn, Row::default()),
                 None => {
@@ -242,9 +270,7 @@ impl Payer<'_> {
             match turn {
                 Errand::Idle => return Ok(None),
                 Errand::Paid(transfer) => return self.found(&books, transfer).await.map(Some),
-                Errand::CalledOff => {
-                    return Err(Error::Beaten(winner.expect("it is the call-off").into()));
-                }
+                Errand::CalledOff => return Err(called_off.expect("it is called off")),
                 Errand::Reused => return Err(Error::KeyReused(self.id())),
                 Errand::Recall(slots) => self.recall(slots, &books, &top).await?,
                 Errand::Deliver(first) => {
@@ -264,7 +290,7 @@ impl Payer<'_> {
                     self.doubt(&top, Error::LooksPaid { count, first, last })?;
                 }
                 Errand::MayBeHeld(sequence) => self.doubt(&top, Error::MayBeHeld(sequence))?,
-                Errand::Unfunded(spare) if !self.cancels => return Err(self.unfunded(spare)),
+                Errand::Unfunded(spare) if !cancels => return Err(self.unfunded(spare)),
                 Errand::Unfunded(_) | Errand::Look | Errand::Mark(_) | Errand::Sign(_)
                     if !has_surveyed =>
                 {
@@ -275,7 +301,7 @@ impl Payer<'_> {
                     (has_surveyed, self.client) = (true, self.client.since(Instant::now()));
                 }
                 Errand::Unfunded(_) => return Ok(None),
-                Errand::Look | Errand::Mark(_) | Errand::Sign(_) if self.cancels => {
+                Errand::Look | Errand::Mark(_) | Errand::Sign(_) if cancels => {
                     return Ok(None);
                 }
                 Errand::Look => self.look(&books, &top).await?,
@@ -296,6 +322,26 @@ impl Payer<'_> {
                 }
             }
         }
+    }
+
+    /// How this call ends, if its payment has been called off since it began.
+    async fn called_off(&self) -> Result<Option<Error>, Error> {
+        let (Call::Pays(began), Some((id, _))) = (self.call, &self.asked) else {
+            return Ok(None);
+        };
+        let cancelled = self.keyring.shared.cancels.since(began, id);
+        let Some((account, slot)) = cancelled.or(self.pending_at.map(|it| (self.account, it)))
+        else {
+            return Ok(None);
+        };
+        Ok(
+            match self.keyring.own_receipt(account, slot..=slot).await? {
+                Some(winner) if cancelled.is_some() || winner.transfer().reference == CALL_OFF => {
+                    Some(Error::Beaten(winner.into()))
+                }
+                _ => cancelled.map(|_| Error::Void(slot)),
+            },
+        )
     }
 
     async fn recall(&mut self, slots: Range<u64>, books: &Books, top: &Row) -> Result<(), Error> {

@@ -11,12 +11,16 @@ use super::{
 };
 use crate::{Error, Hint, client::OnContest};
 use lantern_protocol::{Receipt, SignedTransfer, Transfer, Verified};
-use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish, call_off_of, names_nothing};
+use lantern_wallet_rules::{
+    CallOff, PATIENCE, Sending, Till, Wish, call_off_of, calls_off, names_nothing,
+};
 use std::time::Duration;
 use tokio::time::sleep;
 
 /// How often a call that is sending looks whether its owner has cancelled.
 const LOOK_FOR_CANCEL: Duration = Duration::from_millis(100);
+
+const LOCKED: &str = "it needs its passphrase to call a payment off";
 
 /// What came of [calling a payment off](Wallet::cancel).
 #[derive(Clone, Debug)]
@@ -78,20 +82,112 @@ impl Wallet {
         }
 
         // Another folder may have paid it in another slot, whatever took this one: every folder signs the same call-off.
-        let payment = Payment::of(&transfer, key);
-        match wallet
-            .paid_since(undecided.min(transfer.sequence), payment)
-            .await?
+        let (payment, first) = (
+            Payment::of(&transfer, key),
+            undecided.min(transfer.sequence),
+        );
+        let mut paid = wallet.paid_otherwise(first, payment.clone()).await?;
+        if paid.is_none()
+            && !matches!(&unpaid, Ok(Cancellation::Cancelled(it)) if calls_off(it.transfer()))
         {
+            wallet.fill_next(transfer).await?;
+            paid = wallet.paid_otherwise(first, payment).await?;
+        }
+        paid.map(Cancellation::Paid).map_or(unpaid, Ok)
+    }
+
+    /// The receipt of a transfer, from the slot `first` on, that has paid `payment`.
+    async fn paid_otherwise(
+        &self,
+        first: u64,
+        payment: Payment,
+    ) -> Result<Option<Verified<Receipt>>, Error> {
+        match self.paid_since(first, payment).await? {
             Some(sent) if sent.fate == Fate::Pending => Err(held(format!(
                 "that transfer moved no money, but {} is for the same",
                 self.describe(&sent.signed.transfer)
             ))),
             Some(sent) if sent.fate != Fate::Beaten => {
-                (wallet.confirm(sent.signed.transfer).await).map(Cancellation::Paid)
+                self.confirm(sent.signed.transfer).await.map(Some)
             }
-            _ => unpaid,
+            _ => Ok(None),
         }
+    }
+
+    /// Sees the account's next slot settled, with a call-off if nothing else is known for it. Whichever copy took the slot of
+    /// `payment` may have signed it there, and would finish that.
+    pub(crate) async fn fill_next(&self, payment: Transfer) -> Result<(), Error> {
+        let rules = self.client.rules(self.address());
+        let (mut slot, mut waits) = (None, 0);
+        loop {
+            self.look().await.map_err(unfinished)?;
+            let top = self.clear_way(Wish::default()).await.map_err(unfinished)?;
+            let sequence = *slot.get_or_insert(top.next);
+            // No copy signs what the account cannot afford.
+            if top.next > sequence || rules.spare(&top) < payment.amount.into() {
+                return Ok(());
+            }
+            let (theirs, signer) = (
+                Transfer {
+                    sequence,
+                    ..payment
+                },
+                self.signer(),
+            );
+            let step = self.transact(move |books| {
+                if (books.by_sequence(sequence)?).is_some_and(|it| it.fate == Fate::Pending) {
+                    return Err(held(format!(
+                        "that transfer moved no money, but another copy may have signed the payment again. Finish or \
+                         cancel the one with sequence {sequence}, and then cancel this again"
+                    )));
+                }
+                if books.by_sequence(sequence)?.is_some() {
+                    return Ok(CallOff::Settled);
+                }
+                match rules.call_off(&theirs, &top, &books.all_known()?, waits, true) {
+                    CallOff::Fill(filler) if !signer.sign(&books, filler)? => Err(held(LOCKED.into())),
+                    step => Ok(step),
+                }
+            });
+            match step.await? {
+                CallOff::Settled => return Ok(()),
+                CallOff::Ask | CallOff::Wait => {
+                    sleep(PATIENCE.min(self.client.time_left())).await;
+                    waits += 1;
+                }
+                CallOff::Finish(next) | CallOff::Fill(next) => {
+                    self.press(next, PATIENCE, OnContest::Stop).await?;
+                }
+            }
+        }
+    }
+
+    /// This wallet, for a call that begins now, and so is not to pay what is cancelled later.
+    pub(super) async fn beginning(self, payments: &[Payment]) -> Result<Self, Error> {
+        if payments.iter().all(|it| it.key.is_none()) {
+            return Ok(self);
+        }
+        let freed_end = self.transact(|books| Ok(books.freed_end()?)).await?;
+        Ok(Self { freed_end, ..self })
+    }
+
+    /// How this call ends, if one of its `new` payments has been cancelled since it began.
+    pub(super) fn called_off(
+        &self,
+        books: &Transaction<'_>,
+        new: &[Payment],
+    ) -> Result<Option<Error>, Error> {
+        for (slot, key) in books.freed_from(self.freed_end)? {
+            if books.till(slot)?.is_some_and(|it| it.is_cancelled())
+                && new.iter().any(|it| it.key.as_ref() == Some(&key))
+            {
+                let winner = books.receipt(slot)?;
+                return Ok(Some(
+                    winner.map_or(Error::Void(slot), |it| Error::Beaten(it.into())),
+                ));
+            }
+        }
+        Ok(None)
     }
 
     /// Sends `rows`, and stops retrying as soon as any task or process cancels one of them.
@@ -159,7 +255,7 @@ impl Wallet {
                 let known = books.all_known()?;
                 match rules.call_off(&transfer, &top, &known, waits, till.is_cancelled()) {
                     CallOff::Fill(filler) if !signer.sign(&books, filler)? => {
-                        Err(held("it needs its passphrase to call a payment off".into()))
+                        Err(held(LOCKED.into()))
                     }
                     step => Ok(Some((
                         step,

@@ -101,12 +101,13 @@ impl Wallet {
             .map(|it| last_slot(books, next, it, payments))
             .transpose()?;
 
+        let called_off = self.called_off(books, &new)?;
+
         let footing = Footing {
             is_made: new.is_empty(),
             is_taken: free.is_err(),
             is_whole: unchecked == 0,
-            // A call ends when its payment is called off.
-            is_called_off: false,
+            is_called_off: called_off.is_some(),
             is_doubted: unpaid.is_err(),
             may_hide: hiding.is_some(),
             // A word is for some slots only, which those have left out.
@@ -124,7 +125,8 @@ impl Wallet {
             // The read does not count what others learnt while this queued, or what their markers gave back.
             Turn::Recall | Turn::Unfunded if has_queued && next != ready.next => Ok(Taken::Stale),
             Turn::Recall => Err(Error::UnknownTransfers(unchecked)),
-            Turn::CalledOff | Turn::Doubt => unpaid.map(|()| Taken::Stale),
+            Turn::CalledOff => called_off.map_or(Ok(Taken::Stale), Err),
+            Turn::Doubt => unpaid.map(|()| Taken::Stale),
             Turn::MayBeHeld => Err(Error::MayBeHeld(hiding.unwrap_or(next))),
             Turn::Unfunded => Err(unfunded(network, footing.needed, footing.spare)),
             Turn::Made => unpaid.and_then(|()| self.sign_all(books, ready, tally)),

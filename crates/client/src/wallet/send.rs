@@ -27,7 +27,8 @@ impl Wallet {
     /// Pays, and returns the receipt. After [`Error::Pending`] or a crash, call this again with the same
     /// [key](Payment::key), or call [`Self::finish`].
     pub async fn pay(&self, payment: Payment) -> Result<Verified<Receipt>, Error> {
-        let (wallet, payments) = (self.timed(1), slice::from_ref(&payment));
+        let payments = slice::from_ref(&payment);
+        let wallet = self.timed(1).beginning(payments).await?;
         let (signed, new) = wallet.sign_sparing_the_read(&payment).await?;
         let sequence = signed[0].transfer.sequence;
         if new == 0 && self.fate(sequence).await? == Some(Fate::Pending) {
@@ -145,7 +146,7 @@ impl Wallet {
         progress: impl FnMut(usize),
     ) -> Result<(Vec<Sent>, usize), Error> {
         let mut new = 0;
-        let wallet = self.timed(payments.len());
+        let wallet = self.timed(payments.len()).beginning(payments).await?;
         let paid = wallet.pay_runs(payments, progress, &mut new).await;
         Ok((paid.map_err(|error| error.after_signing(new))?, new))
     }

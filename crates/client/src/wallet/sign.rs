@@ -102,8 +102,13 @@ impl Wallet {
                 wallet.take_turn(&books, &ready, has_queued)
             })
         };
+        let amount = new.first().map_or(0, |it| it.amount);
         let signing = async {
             let began = Instant::now();
+            // Its link may have ended in the queue. The next try says so, unless another call has signed it meanwhile.
+            if has_queued && (self.check_wanted(amount).await.is_err() || !self.is_fresh(began)) {
+                return Ok(Taken::Stale);
+            }
             if has_queued && self.check_tills(ready.settled).await? && !self.is_fresh(began) {
                 return Ok(Taken::Stale);
             }
@@ -112,8 +117,7 @@ impl Wallet {
                 return Ok(taken);
             };
             self.confirm_marker(marker).await?;
-            self.check_wanted(new.first().map_or(0, |it| it.amount))
-                .await?;
+            self.check_wanted(amount).await?;
             ready.credited += u128::from(marker.amount);
             ready.next += 1;
             take_turn(ready).await

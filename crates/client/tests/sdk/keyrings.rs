@@ -290,11 +290,19 @@ async fn two_folders_that_are_open_at_once_pay_an_id_from_one_account_only() {
     assert_eq!(times_paid(&scene, 100), 1, "it is paid twice");
 }
 
-/// For a keyring whose gateway passes nothing on.
-async fn leave_pending(scene: &Scene, keyring: &Keyring, id: &str) {
-    tokio::select! {
-        ended = keyring.pay(0, payment(100, id)) => panic!("{ended:?}"),
-        () = scene.fake.after_a_transfer() => {}
+/// Pays `id` from `folder`, through a gateway that passes nothing on. Each call must fail, which on a busy machine it may do unsigned.
+pub async fn leave_pending(scene: &Scene, folder: &Path, id: &str) {
+    let keyring = open(scene, folder, Refuses(Code::Invalid)).await;
+    keyring.close().await;
+    for seconds in 1.. {
+        let timeout = std::time::Duration::from_secs(seconds);
+        let client = keyring.client().clone().with_timeout(timeout);
+        let keyring = Keyring::open(folder, client, None).unwrap();
+        let error = keyring.pay(0, payment(100, id)).await.unwrap_err();
+        keyring.close().await;
+        if error.is_signed() {
+            return;
+        }
     }
 }
 
@@ -304,8 +312,8 @@ async fn a_cancelled_payment_is_never_sent_again_and_its_id_is_free() {
     use lantern_client::Cancellation::{Cancelled, Paid};
     for is_interrupted in [false, true] {
         let scene = Scene::new();
+        leave_pending(&scene, scene.folder.path(), "mistake").await;
         let keyring = open(&scene, scene.folder.path(), Refuses(Code::Invalid)).await;
-        leave_pending(&scene, &keyring, "mistake").await;
         if is_interrupted {
             interrupt(&scene, 0, keyring.cancel("mistake")).await;
             end_outage(&scene);
@@ -333,12 +341,8 @@ async fn a_cancelled_payment_is_never_sent_again_and_its_id_is_free() {
 #[tokio::test]
 async fn an_id_that_another_folder_has_paid_is_not_called_cancelled() {
     let scene = Scene::new();
-    let (standby, one) = (
-        folder(&scene),
-        open(&scene, scene.folder.path(), Refuses(Code::Invalid)).await,
-    );
-    leave_pending(&scene, &one, "a").await;
-    one.close().await;
+    let standby = folder(&scene);
+    leave_pending(&scene, scene.folder.path(), "a").await;
     let other = open(&scene, standby.path(), Honest).await;
     other.pay(0, payment(7, "b")).await.unwrap();
     other.pay(0, payment(100, "a")).await.unwrap();

@@ -63,7 +63,8 @@ async fn cancelling_signs_no_rival_to_a_payment_that_another_device_has_locked()
     scene.fake.ledger().contests = Contests::Deadlock;
 
     let outcome = wallet.cancel(0).await;
-    assert_eq!(scene.fake.ledger().seen, [theirs.transfer]);
+    let next = lantern_wallet_rules::call_off_of(&scene.elsewhere(1, 30).transfer);
+    assert_eq!(scene.fake.ledger().seen, [theirs.transfer, next]);
     assert!(
         matches!(outcome, Ok(Cancellation::Cancelled(it)) if *it.transfer() == theirs.transfer)
     );

@@ -31,11 +31,13 @@ async fn cancelling_a_row_sends_none_of_the_rows_behind_it() {
             .unwrap();
     }
 
-    let outcome = wallet.cancel(1).await.unwrap();
-    assert!(matches!(outcome, Cancellation::Cancelled(_)));
+    // The other copy may have signed it for the slot of the last row.
+    assert_eq!(wallet.cancel(1).await.unwrap_err().code(), "pending");
     assert_eq!(times_paid(&scene, 40), 0);
     wallet.finish().await.unwrap();
     assert_eq!(times_paid(&scene, 40), 1);
+    let outcome = wallet.cancel(1).await.unwrap();
+    assert!(matches!(outcome, Cancellation::Cancelled(_)));
 }
 
 /// Bug Z1075.

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod backups;
+mod cancelled;
 mod cancelling;
 mod client;
 mod connections;

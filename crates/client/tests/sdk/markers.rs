@@ -216,9 +216,7 @@ async fn a_plain_payment_leaves_the_slot_after_a_marker() {
     let client = scene.fake.client(&[Honest]).await;
     let client = client.with_timeout(Duration::from_secs(3_600));
     let wallet = Wallet::open(scene.folder.path(), client).unwrap();
-    let name = format!("outbox-{}.marking", scene.fake.network.id());
-    let marking = std::fs::File::create(scene.folder.path().join(name)).unwrap();
-    marking.lock().unwrap();
+    let marking = hold_turn(&scene);
 
     let mut paying = Box::pin(wallet.pay(payment(100, "plain")));
     let early = tokio::time::timeout(Duration::from_secs(2), &mut paying).await;
@@ -248,10 +246,16 @@ async fn a_process_that_is_stuck_marking_holds_up_no_other_and_is_passed_by_none
             let paid = tokio::time::timeout(Duration::from_secs(120), paying).await;
             paid.expect("it is held up").unwrap();
         };
+        // Once the other has sent its payment, it may be the first to hear.
+        let marking = async {
+            let ended = stuck.pay(billed(100, "rent")).await;
+            assert!(manner == Sits && ended.is_ok(), "{ended:?}");
+            std::future::pending().await
+        };
         tokio::select! {
             biased;
             () = others => {}
-            ended = stuck.pay(billed(100, "rent")) => panic!("{ended:?}"),
+            () = marking => {}
         }
         let amounts = Vec::from_iter(scene.fake.ledger().settled.values().map(|it| it.amount));
         assert_eq!(
@@ -272,13 +276,12 @@ async fn those_that_wait_to_mark_read_meanwhile_and_a_repeat_does_not_wait() {
     let scene = Scene::new();
     let wallet = scene.open(&[Honest]).await;
     let earlier = wallet.sign(&[payment(20, "earlier")]).await.unwrap();
-    let name = format!("outbox-{}.marking", scene.fake.network.id());
-    let marking = std::fs::File::create(scene.folder.path().join(name)).unwrap();
-    marking.lock().unwrap();
-    assert_eq!(
-        wallet.sign(&[payment(20, "earlier")]).await.unwrap(),
-        earlier
-    );
+    let marking = hold_turn(&scene);
+    let again = [payment(20, "earlier")];
+    tokio::select! {
+        repeated = wallet.sign(&again) => assert_eq!(repeated.unwrap(), earlier),
+        () = run_as_holder(&marking) => unreachable!(),
+    }
 
     let reads = || scene.fake.ledger().queries.len();
     let before = reads();
@@ -291,6 +294,67 @@ async fn those_that_wait_to_mark_read_meanwhile_and_a_repeat_does_not_wait() {
     };
     let paying = async { wallet.pay(billed(100, "rent")).await.unwrap() };
     assert_eq!(tokio::join!(holding, paying).1.transfer().sequence, 2);
+}
+
+fn hold_turn(scene: &Scene) -> std::fs::File {
+    let name = format!("outbox-{}.marking", scene.fake.network.id());
+    let marking = std::fs::File::create(scene.folder.path().join(name)).unwrap();
+    marking.lock().unwrap();
+    marking
+}
+
+/// Shows that the holder of `marking` runs, for ever.
+async fn run_as_holder(marking: &std::fs::File) {
+    for beat in (0..2).cycle() {
+        marking.set_len(beat).unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+}
+
+/// The holder runs for longer than the waiter's time.
+#[tokio::test]
+async fn a_waiter_whose_time_runs_out_is_refused_and_has_signed_nothing() {
+    let scene = Scene::new();
+    let client = scene.fake.client(&[Honest]).await;
+    let client = client.with_timeout(std::time::Duration::from_secs(3));
+    let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+    let marking = hold_turn(&scene);
+    let ended = tokio::select! {
+        ended = wallet.pay(payment(30, "plain")) => ended,
+        () = run_as_holder(&marking) => unreachable!(),
+    };
+    assert!(matches!(ended, Err(Error::Unanswered(_))), "{ended:?}");
+    assert!(wallet.find("plain").await.unwrap().is_none());
+    assert!(scene.fake.ledger().seen.is_empty());
+}
+
+/// Bug Z7750. The link expires after the wallet has read, and before it has its turn.
+#[tokio::test]
+async fn a_link_that_expires_in_the_queue_is_not_signed() {
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let (scene, order) = (Scene::new(), crate::once::order(100));
+    let client = scene.fake.client(&[Honest]).await;
+    let client = client.with_timeout(std::time::Duration::from_secs(600));
+    let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+    let link = lantern_client::PaymentLink {
+        recipient: order.recipient,
+        amount: Some(order.amount),
+        reference: Some(order.reference),
+        expires: Some(now() + 2),
+        ..Default::default()
+    };
+    let marking = hold_turn(&scene);
+    let holding = async {
+        for beat in (0..2).cycle().take_while(|_| !link.has_expired()) {
+            marking.set_len(beat).unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+        marking.unlock().unwrap();
+    };
+    let at_till = wallet.for_link(&link);
+    let ended = tokio::join!(holding, at_till.pay(order)).1;
+    assert!(!ended.unwrap_err().is_signed());
+    wallet.pay(payment(30, "later")).await.unwrap();
 }
 
 /// Markers that were paid while it waited have given their units back.

@@ -186,6 +186,19 @@ impl Transaction<'_> {
         (self.0.query_row(select, [sequence], |row| row.get(0))).optional()
     }
 
+    /// The slot after the last one whose row has given up its key.
+    pub fn freed_end(&self) -> Result<u64> {
+        let select = "SELECT coalesce(max(sequence) + 1, 0) FROM freed";
+        (self.0.prepare_cached(select)?).query_row([], |row| row.get(0))
+    }
+
+    /// The rows from the slot `first` on that have given up their keys.
+    pub fn freed_from(&self, first: u64) -> Result<Vec<(u64, String)>> {
+        let select = "SELECT sequence, key FROM freed WHERE sequence >= ?";
+        let mut select = self.0.prepare_cached(select)?;
+        select.query_map([first], |row| row.try_into())?.collect()
+    }
+
     /// Each key that a row has given up, with the first slot that had it.
     pub fn freed(&self) -> Result<HashMap<String, u64>> {
         let mut select = self
