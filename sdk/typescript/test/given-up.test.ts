@@ -173,6 +173,23 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
     assert.equal(received(), 450);
   });
 
+  test("expected to fail: is not paid by another process's call that begins during its cancel (Z7801)", async (t) => {
+    const { outbox, open, lose, received } = await scene(t);
+    await lose((wallet) => wallet.pay(order(450)));
+    await outbox.withdraw(0);
+    await Promise.allSettled([open().cancel(transfer), open().pay(order(450))]);
+    assert.equal(received(), 450);
+  });
+
+  test("expected to fail: cannot be finished in the next slot, once it is called off (Z7753)", async (t) => {
+    const { open, lose, elsewhere, received } = await scene(t);
+    await lose((wallet) => wallet.pay(order(450)));
+    elsewhere({ amount: "7" });
+    assert.match((await open().cancel(transfer)).state, /cancelled|beaten/);
+    elsewhere({ sequence: 1 });
+    assert.equal(received(), 457);
+  });
+
   test("is not called cancelled if another device has paid its order (F1)", async (t) => {
     for (const winner of [callOff, { amount: "7" }]) {
       const { world, open, lose, elsewhere } = await scene(t);
