@@ -15,13 +15,15 @@ use lantern_protocol::api::Code;
 async fn a_keyrings_calls_that_began_before_the_answer_do_not_pay() {
     let scene = Scene::new();
     leave_pending(&scene, scene.folder.path(), "a").await;
-    scene.fake.ledger().seen.clear();
 
     let keyring = open(&scene, scene.folder.path(), Honest).await;
-    let requests = || scene.fake.ledger().queries.len();
-    let before = requests();
+    let lent = format!("keyring-{}-lent", scene.fake.network.id());
+    let lent = scene.folder.path().join(lent);
+    // The refusals had it lent too.
+    _ = std::fs::remove_dir_all(&lent);
     let retrying = async {
-        while requests() == before {
+        // The cancel has the account's turn once it has lent that.
+        while !lent.exists() {
             tokio::task::yield_now().await;
         }
         let list = vec![(0, payment(7, "b")), (0, payment(100, "a"))];
