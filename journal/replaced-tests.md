@@ -2387,3 +2387,12 @@ In "Keep a store within its budget, and share what strangers fill". Nobody has j
 
 A model that made none of those changes read them, and judged each as strict. The planted bug `a-pause-is-a-peers-silence` now names another test, so nothing shows that `our_own_pause_is_no_silence_of_a_witness` can fail.
 It accepted the rule for pauses with named flaws, which are Z7790 to Z7792, and Z7603's argument as a choice and no limit.
+
+## The verdict on the tests of the budget
+
+A model that made none of those changes read them.
+
+- `settling_for_a_checkpoint_keeps_within_the_budget` was **weaker,** since the share kept it far from the budget. It went with [the share](bugs/Z7810-a-laggard-stops-at-its-share.md), as did the share's own test on real processes. What is left of Z12's test in the simulator allows 125%, and only a unit test has the exact line.
+- `a_stranger_cannot_use_up_the_room…` and `a_file_system_that_holds_both_budgets…` moved from a cut to thin links. They are as strict, in another scene.
+- U34's test has the same bound, but **would pass without the call in `serve.rs`.**
+- The rest are as strict.

@@ -78,3 +78,5 @@ So any reserved room is used up by enough senders that each give up a reserve. A
 Step 3 takes V's memory alone. If peers may keep it for V, it holds of all their stores together, as in K9. It proves no price.
 The test that is expected to fail reaches the state in another way, with file systems that one batch fills. A real network refuses such a budget.
 As with K9, the last reader's objection stands where the supply holds fewer reserves than the disks hold locks.
+
+**A later reader,** which is a model, refused this. It reduces to K9's growth of accounts, and says nothing of the state that was reported.

@@ -58,3 +58,5 @@ It uses neither locks, nor the lack of consensus. So no treatment of frozen acco
 
 **It does not prove the price.** A frozen account takes about 8 KB at each voter, an ordinary one 88 bytes, and the bound is 25 bytes among all validators. So the limit is "enough reserves fill any disk". That two million do is our choice, by a factor of about 90 over plain accounts.
 The last reader's objection stands for a genesis whose supply holds fewer than `N` reserves. There a design could keep room for all, and K9 is no limit.
+
+**A later reader,** which is a model, accepted only that enough accounts fill any disk. That takes about 8·10¹⁰ reserves, and this bug two million, so it stays open.

@@ -21,3 +21,5 @@ It leaves out a validator that goes on voting, and gives receipts up. That is th
 ## Tests
 
 `payments_outlast_a_vault_that_two_validators_share`, in [`over_budget.rs`](../../crates/sim/tests/traps/over_budget.rs), is expected to fail. It also shows that payments resume with the vault.
+
+**A later reader,** which is a model, refused this as a limit. The backlog could be split among validators, or copied to another vault.

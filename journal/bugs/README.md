@@ -1079,6 +1079,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7760](Z7760-a-lost-disk-ends-a-shunning.md) | 3 | An empty disk with a stale folder ends the shunning of a key that is in office | Open |
 | [Z7761](Z7761-an-approval-of-0.3.0-counts-as-revoked.md) | 3 | An approval that is given after going back to 0.3.0 is dropped at the next upgrade | Open |
 | [Z7762](Z7762-a-crowded-payee-shuts-out-a-gateway.md) | 2 | Locks that never settle keep a payee crowded, and an unlisted gateway's payments wait over 30 s | Fixed |
+| [Z7810](Z7810-a-laggard-stops-at-its-share.md) | 2 | A laggard that hears no quorum stalls payments and deliveries: also Z7811 | Fixed |
+| [Z7812](Z7812-an-indexer-behind-a-narrow-link.md) | 2 | An indexer behind a narrow link never gets one transfer | Open |
 | [Z7121](Z7121-what-a-new-founding-still-forgets.md) | 1 | After founding again, a shop forgets its keys and holds, and so does a new folder | Partly fixed |
 | [Z7000](Z7000-two-snapshots-clear-each-other.md) | 1 | Two resumed snapshots clear each other | Partly fixed |
 | [Z7090](Z7090-an-anchored-snapshot-clears-another.md) | 1 | An anchored snapshot whose anchor is silent clears one that has none | Fixed |

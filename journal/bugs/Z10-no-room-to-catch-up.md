@@ -44,7 +44,9 @@ By reading, a liar could still have a largest batch of settled slots voted on be
 
 ## A share for each that is cut off
 
-**The rule** ([`isolation.rs`](../../crates/validator-rules/src/replica/isolation.rs)). An eighth of the budget is kept for catching up. While no quorum has answered it for 3 s, a validator logs at most an `n`th of that from feeds and deliveries, between two checkpoints. So all the differences fit.
+**This was built in `2fb230c4`, and taken out,** since it stalled payments with no liar: see [Z7810](Z7810-a-laggard-stops-at-its-share.md). Its tests are expected to fail again.
+
+**The rule.** An eighth of the budget is kept for catching up. While no quorum has answered it for 3 s, a validator logs at most an `n`th of that from feeds and deliveries, between two checkpoints. So all the differences fit.
 By default that is 576 MiB among four, and 23 MiB among 100. The limit ends as soon as a quorum answers, so unlike news on credit it cannot hold up a read or a cut.
 
 It ends the attack as it was found, by a stranger, a listed gateway or a liar's feed. `a_stranger_cannot_fill_two_validators`, `a_liars_feed_cannot_fill_two_validators_that_are_cut_off` and, on real processes, `one_that_hears_from_no_quorum_…` all failed without it.

@@ -62,3 +62,5 @@ A store used whatever its file system had, once a checkpoint needed it. Now a re
 And where [Z10](Z10-no-room-to-catch-up.md) needs more than the eighth, a large file system no longer ends the halt by itself. The operator must raise the budget, and reload. Nothing changes on the path of a payment.
 
 `so_it_does_if_only_a_larger_budget_would_let_a_checkpoint_come` and `settling_for_a_checkpoint_keeps_within_the_budget` failed without it. The first allows for one answer to a fetch, which its scale blows up. A unit test in `budget.rs` has the exact line. No real store of that size was filled.
+
+**A later reader,** which is a model, found that `DiskBudget::least` still assumes that votes stop at 225/256 of a budget, where they now stop at 210/256. That matters only where its formula exceeds 16 GiB, and is not mended.

@@ -54,3 +54,5 @@ Nor does it show that L2 has no cure but naming.
 ## Tests
 
 In [`stocks/shunning.rs`](../../crates/sim/tests/stocks/shunning.rs), `a_liar_has_no_honest_seat_counted_as_a_withholder` and `nor_one_that_was_down_or_paused`. `reads_wait_while_an_honest_seat_is_shunned…` shows the cost.
+
+**A later reader,** which is a model, accepted the repaired proof, with flaws. One round of votes is our design, so it shows that liars cannot always be named here, and does not make L2 a limit.

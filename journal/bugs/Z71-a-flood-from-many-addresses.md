@@ -53,3 +53,5 @@ Fees, deposits, ages and puzzles only change what such a history costs. A new ac
 
 **It proves a wait of `A / C`, and no more.** It does not excuse a longer wait behind fewer accounts that are used again and again. A gateway shares by address, and so gives an honest client a turn in each round of the flood's addresses, but not of its accounts.
 So "very many accounts and addresses" is a limit. A flood from many addresses with few accounts, below that count, is not shown to be one, and nor is a flood of connections.
+
+**A later reader,** which is a model, accepted the count, for floods beyond 4.5 million accounts at once. Cheaper floods, and waits without bound, stay open.

@@ -241,9 +241,6 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     if let Some(is_cramped) = verdict.is_cramped_for_a_state {
         tell(Input::CrampedForAState(is_cramped));
     }
-    if let Some(bytes) = verdict.room_to_catch_up {
-        tell(Input::RoomToCatchUp(bytes));
-    }
     (hub.is_short_of_room).store(pressure >= DiskPressure::High, Relaxed);
     watch.report_vault(for_vault, budget.min(usage.available));
     watch.report(pressure, &usage, budget);

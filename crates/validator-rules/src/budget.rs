@@ -17,7 +17,7 @@
 use crate::{
     disk::{DiskPressure, VotingReserve},
     tuning::{
-        budget::{ACCOUNT_BYTES, LARGE_BUDGET, LEAST_ROOM, PRIVATE_SHARE, SPARE_BYTES},
+        budget::{ACCOUNT_BYTES, LARGE_BUDGET, PRIVATE_SHARE, SPARE_BYTES},
         checkpoint::{DOWNLOAD_AT_LOG_PERCENT, PATIENT_TURNS},
     },
 };
@@ -79,8 +79,6 @@ pub struct DiskVerdict {
     pub awaits_vault: Option<bool>,
     /// Whether it can spare no room for a private snapshot, if that has changed.
     pub is_cramped_for_a_state: Option<bool>,
-    /// The room that is kept for catching up, if that has changed.
-    pub room_to_catch_up: Option<u64>,
 }
 
 /// One store's budget, for one load of its ledger.
@@ -90,7 +88,6 @@ pub struct DiskBudget {
     levels: (DiskPressure, VotingReserve),
     awaits_vault: bool,
     is_cramped_for_a_state: bool,
-    room_to_catch_up: u64,
     /// Since when the budget has been spent.
     spent_since: Option<Millis>,
 }
@@ -103,7 +100,6 @@ impl DiskBudget {
             levels: Default::default(),
             awaits_vault: false,
             is_cramped_for_a_state: false,
-            room_to_catch_up: u64::MAX,
             spent_since: None,
         }
     }
@@ -158,9 +154,7 @@ impl DiskBudget {
         let awaits_vault = pressure == DiskPressure::Full && demand.is_vault_behind;
         let state = ACCOUNT_BYTES * usage.accounts;
         let is_cramped = Self::room_to_vote(budget, usage) < state * PRIVATE_SHARE;
-        let room_to_catch_up = LEAST_ROOM.max(budget.min(available) / 8);
         DiskVerdict {
-            room_to_catch_up: change(&mut self.room_to_catch_up, room_to_catch_up),
             is_cramped_for_a_state: change(&mut self.is_cramped_for_a_state, is_cramped),
             change: change(&mut self.levels, levels),
             awaits_vault: change(&mut self.awaits_vault, awaits_vault),

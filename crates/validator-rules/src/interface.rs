@@ -52,8 +52,6 @@ pub enum Input {
     /// Whether a third state would take too much of the room that is left, so that no private snapshot is begun. A driver with
     /// no budget need never send this.
     CrampedForAState(bool),
-    /// How many bytes are kept from ordinary use, for entries that the others have. A driver with no budget need never send this.
-    RoomToCatchUp(u64),
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),

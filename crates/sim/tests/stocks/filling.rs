@@ -43,6 +43,7 @@ fn a_liars_feed_cannot_fill_the_logs_between_two_checkpoints() {
 
 /// Bug Z10. The honest validators cannot reach each other, and the liar has a feed for each of two.
 #[test]
+#[should_panic(expected = "payments have stopped for good")]
 fn a_liars_feed_cannot_fill_two_validators_that_are_cut_off() {
     let mut scene = cramped();
     for (one, other) in [(0, 1), (0, 2), (1, 2)] {

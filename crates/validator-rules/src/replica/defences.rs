@@ -71,12 +71,12 @@ impl Replica {
     /// Learns an entry, unless the meter of its caller has run out. Returns whether it held news.
     pub(super) fn learn_metered(&mut self, from: Source, entry: Entry) -> Option<bool> {
         let micros = |time: Instant| time.0 * 1_000;
-        if *self.meters.of(from) >= micros(self.now.steady + BURST) || self.has_filled_its_share() {
+        if *self.meters.of(from) >= micros(self.now.steady + BURST) {
             return None;
         }
 
         let (end, weight) = (self.safety.wal().end(), self.log_weight());
-        let is_news = self.learn_from_outside(entry, None);
+        let is_news = self.learn(entry, None);
         let records = self.safety.wal().end().0 - end.0;
         let deliveries = records + (self.log_weight() - weight) / BYTES_PER_DELIVERY;
         let sharers = self.meters.sharers(from, micros(self.now.steady));

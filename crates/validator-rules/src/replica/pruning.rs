@@ -61,7 +61,6 @@ impl Replica {
         self.snapshot = Some(snapshot);
         self.private = None;
         self.observations.on_checkpoint();
-        self.isolation.on_checkpoint();
     }
 
     pub fn on_pruned(&mut self, first: LogIndex) {

@@ -85,13 +85,12 @@ impl Replica {
         let is_gateways_own = matches!((from, &entry), (Source::Gateway(_), Entry::Batch(..)));
         let is_half_full = self.indexes.parked_bytes.unasked() > self.parked_limit / 2;
         let is_room_kept = is_half_full || self.disk_pressure == DiskPressure::OverBudget;
-        let is_full = self.has_no_room() || self.has_filled_its_share();
-        if is_full || self.shuns(from) || (is_room_kept && !is_gateways_own) {
+        if self.has_no_room() || self.shuns(from) || (is_room_kept && !is_gateways_own) {
             return Err(RequestError::Busy);
         }
 
         if is_gateways_own {
-            self.learn_from_outside(entry.clone(), None);
+            self.learn(entry.clone(), None);
         } else if self.learn_metered(from, entry.clone()).is_none() {
             self.count(Event::Shed);
             return Err(RequestError::Busy);
