@@ -2374,6 +2374,20 @@ In "Ask the past what is asked of the present, after founding again". A model th
 - Two expected failures must now pass: `a_killed_shops_books_are_not_taken_without_their_wal` and `a_stale_folder_pays_no_old_id_again`. Two narrower ones take their place.
 - `the_books_of_each_release_are_read_and_left_as_they_were` gives the operator's word, since its network has no opening balances.
 - `books_of_the_second_version_are_migrated_…` names the columns of version 2 that it copies, where it dropped the later ones. Its assertions stay.
+
+A second model, as a tester, judged these by reading:
+
+| Test | Verdict |
+|---|---|
+| The moved shops' tests, four of wallets, `a_wallets_outbox_does_not_speak_…`, `the_books_of_each_release_…` and `books_of_the_second_version_…` | As strict. But only stale books now stand for a founding that undid a shop's payments |
+| `a_killed_shops_books_are_not_taken_without_their_wal` | Stricter. Its body changed too: the new key now needs `checked` |
+| `a_stale_folder_pays_no_old_id_again` | Stricter, with a refill. It checks only the balance, as before |
+| `a_doubt_outlasts_a_second_founding` | Slightly weaker: Bob's added payment avoided a refusal, and the restored folder could be refused for not adding up |
+| From other commits: `a_small_withdrawal_does_not_hang_with_no_quorum` | As strict, for the new answer |
+| The two of a closed committee's receipt, the dashboard's login, and the expected failures of Z7071 and Z1823 | Stricter |
+
+So "Carry links, call-offs and unsent rows over a founding" takes Bob's added payment out again. The restored folder now adds up, and the test shows that only its old doubt refuses it. For that it pays a third account, and not Bob: a wallet that is paid after its last payment [needs its owner's word](decisions/asking-the-past.md#what-it-cost). Nobody has judged this.
+
 ## A budget that is never passed
 
 In "Keep a store within its budget, and share what strangers fill". Nobody has judged these.

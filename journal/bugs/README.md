@@ -1205,6 +1205,13 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7644](Z7644-a-second-founding-frees-old-keys.md) | 1 | A second founding frees a shop's oldest keys | Fixed |
 | [Z7645](Z7645-a-keyring-frees-what-it-held.md) | 1 | After founding again, a keyring spends a deposit that its hook refused | Fixed |
 | [Z7646](Z7646-a-payout-cannot-go-on.md) | 3 | After founding again, a payout with old rows cannot go on | Fixed |
+| [Z7770](Z7770-a-link-is-never-carried-over.md) | 1 | A link that is paid before `[former]` is named is never carried over | Fixed |
+| [Z7771](Z7771-former-books-that-had-a-loss.md) | 1 | Former books that had a loss pass as whole | Fixed |
+| [Z7772](Z7772-restored-books-are-no-longer-migrated.md) | 2 | A running shop no longer migrates restored books of 0.3.0 | Fixed |
+| [Z7773](Z7773-paid-before-drops-unsent-rows.md) | 1 | `payout --paid-before` drops rows that were never sent | Fixed |
+| [Z7774](Z7774-kept-settings-and-a-table-never-start.md) | 2 | A shop with a table that keeps its settings never starts | Fixed |
+| [Z7775](Z7775-a-lifted-gap-loses-a-credit.md) | 1 | A reboot's gap is lifted though a snapshot lost a credit | Fixed |
+| [Z7776](Z7776-a-keyless-link-changes.md) | 1 | A keyless shop forgets a customer's old reference | Fixed |
 | [Z7647](Z7647-another-accounts-books-pass.md) | 3 | `[former]` takes another account's books | Fixed |
 | [Z7648](Z7648-an-older-auditor-counts-a-stake.md) | 3 | An auditor on 0.3.0 counts a stake as reserves | Fixed |
 | [Z7710](Z7710-a-reference-with-no-id-skips-the-doubt.md) | 1 | After founding again, a restored wallet pays a reference with no id unasked | Fixed |

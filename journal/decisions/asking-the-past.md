@@ -38,5 +38,6 @@ So does a wallet that was paid anything between its last payment and its first i
 
 ## What is left
 
+- The next tester found that call-offs, look-alikes and links were [still not asked](../bugs/Z7771-former-books-that-had-a-loss.md). Its leads remain: former books on a read-only PostgreSQL stop the start, webhooks that they owed are never delivered, and `--paid-before=FIRST-LAST` names those sequences on every network.
 - [Stale records that add up, and a keyring's](../bugs/Z7121-what-a-new-founding-still-forgets.md#what-is-left).
 - By reading: a keyring streams a carried deposit that the founding undid, if the hook allows it or it is released. A slot that a caller stored on the old network names another deposit in `release`.

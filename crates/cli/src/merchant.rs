@@ -251,6 +251,7 @@ async fn enrol(
     }
     let prose = match enrolment {
         Enrolment::Unchanged => "The books follow that table already. Start the service.",
+        Enrolment::Begun => "This network's send log has begun in that table. Start the service.",
         Enrolment::Moved => {
             "The send log is now in that table. Back the database up, and start the service.\n\
              Any other instance has stopped serving: run this command for it too."

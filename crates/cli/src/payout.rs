@@ -59,7 +59,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     }
 
     let mut file = payments;
-    let paid = wallet.paid_before_founding(&file, args.repeat.paid_before());
+    let paid = wallet.paid_before_founding(&file, args.repeat.paid_before.clone());
     let paid = paid.await.map_err(advise)?;
     let (rows, payments): (Vec<_>, Vec<_>) = (file.iter().enumerate())
         .filter(|(index, _)| !paid.contains(index))

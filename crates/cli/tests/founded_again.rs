@@ -207,14 +207,19 @@ fn a_doubt_outlasts_a_second_founding() {
     net.run(&bobs("first")).ok();
 
     let net = net.founded_again_as_it_is(&[]);
-    net.run(&bobs("early")).ok();
     restore_alice(&net, "restored");
-    net.run(&format!("pay {bob} 0.01 --wallet restored")).ok();
     net.run(&bobs("second")).ok();
+    let carol = Phrase::generate().key(0).unwrap().address();
+    net.run(&format!("pay {carol} 0.01 --wallet restored")).ok();
+    let word = format!("restored/only-new-ids-{}", net.network().id());
 
     let net = net.founded_again_as_it_is(&[]);
     net.run(&format!("pay {bob} 5 --id rent --wallet restored"))
         .fails("founded again");
+    // Nothing but the old doubt refused that.
+    fs::write(net.path(&word), "").unwrap();
+    net.run(&format!("pay {carol} 1 --id new --wallet restored"))
+        .ok();
     net.run(&bobs("third")).ok();
 }
 
@@ -371,6 +376,35 @@ fn a_payout_goes_on_with_its_payers_word_for_each_old_row() {
 
     net.run("stake --depth 32 --yes --wallet localnet/wallets/bob")
         .ok();
+}
+
+/// Z7773. The outbox is made to look as a kill leaves it.
+#[test]
+fn a_bare_word_drops_no_old_row_that_has_no_receipt() {
+    let net = Net::start("");
+    let bob = net.address("bob");
+    fs::write(
+        net.path("wages.csv"),
+        format!("{bob},1\n{bob},2\n{bob},4\n"),
+    )
+    .unwrap();
+    let payout = |net: &Net, word: &str| net.run(&format!("payout wages.csv --id may{word}"));
+    payout(&net, "").ok();
+    let outbox = format!(
+        "localnet/wallets/alice/outbox-{}.sqlite",
+        net.network().id()
+    );
+    let outbox = rusqlite::Connection::open(net.path(&outbox)).unwrap();
+    let unsend = "UPDATE sent SET fate = 'pending' WHERE sequence > 0";
+    outbox.execute(unsend, []).unwrap();
+    drop(outbox);
+
+    let net = net.founded_again();
+    let before = net.balance(bob);
+    payout(&net, " --paid-before").fails("sequences from 1 to 2");
+    payout(&net, " --paid-before=1").fails("sequences from 2 to 2");
+    payout(&net, " --not-paid-before").ok();
+    assert_eq!(net.balance(bob), before + 400);
 }
 
 /// Z7645. One folder is restored, and the other is not opened between two foundings.

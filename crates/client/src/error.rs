@@ -136,12 +136,16 @@ pub enum Error {
     HoldsUnknown(PathBuf),
     #[error(
         "this folder signed {count} of these payments, from {first:?} to {last:?}, before the network was founded again. \
-         The opening balances have each of those whose receipt was gathered. Nothing new was signed"
+         The opening balances have each of those whose receipt was gathered. {}Nothing new was signed",
+        unconfirmed.as_ref().map_or(String::new(), |it| format!(
+            "Those with no receipt here may have been paid, or never sent, and had sequences from {} to {}. ", it.start(), it.end()
+        ))
     )]
     SignedBeforeFounding {
         count: usize,
         first: String,
         last: String,
+        unconfirmed: Option<std::ops::RangeInclusive<u64>>,
     },
     #[error(
         "{0} has timed out or was left for a till to send, and may still go through; nothing was signed. Send it \

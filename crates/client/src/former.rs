@@ -98,8 +98,14 @@ pub fn check_unpaid(
     chooser: Chooser,
 ) -> Result<(), Error> {
     let mut is_signed = vec![false; asked.len()];
-    each_signed(folder, network, asked, chooser, |_, index, _| {
+    let mut unconfirmed = BTreeSet::new();
+    each_signed(folder, network, asked, chooser, |db, index, old| {
         is_signed[index] = true;
+        if let Some(old) = old
+            && !is_confirmed(db, &old)?
+        {
+            unconfirmed.insert(old.sequence);
+        }
         Ok(())
     })?;
     let signed = Vec::from_iter(asked.iter().zip(is_signed).filter(|it| it.1));
@@ -111,8 +117,17 @@ pub fn check_unpaid(
             count: signed.len(),
             first: name(first),
             last: name(last),
+            unconfirmed: (unconfirmed.first().zip(unconfirmed.last()))
+                .map(|(&first, &last)| first..=last),
         }),
     }
+}
+
+/// Whether a wallet's old outbox has had the receipt of `transfer`. A keyring's is not asked.
+fn is_confirmed(db: &Connection, transfer: &Transfer) -> rusqlite::Result<bool> {
+    let select = "SELECT 1 FROM sent WHERE sequence = ? AND fate = 'confirmed'";
+    Ok(db.column_exists(None, "sent", "fate")?
+        && db.prepare_cached(select)?.exists([transfer.sequence])?)
 }
 
 /// As [`check_unpaid`], where it holds up no other task.
@@ -168,10 +183,11 @@ impl Wallet {
 
     /// The indexes of those of `payments` that this folder signed before the network was founded again, and that its owner has
     /// said were paid. Leave those out. `paid` adds, for good, the word for those that had these sequences then.
+    /// If it names none, it is for those with a receipt: a payout signs all its rows first, so the others may never have been sent.
     pub async fn paid_before_founding(
         &self,
         payments: &[Payment],
-        paid: Option<RangeInclusive<u64>>,
+        paid: Option<Option<RangeInclusive<u64>>>,
     ) -> Result<BTreeSet<usize>, Error> {
         let asked = payments.iter().map(|it| Asked {
             transfer: it.transfer(self.address(), 0),
@@ -191,7 +207,11 @@ impl Wallet {
                     else {
                         return Ok(());
                     };
-                    let has_word = paid.iter().any(|it| it.contains(&old.sequence));
+                    let has_word = match &paid {
+                        Some(Some(named)) => named.contains(&old.sequence),
+                        Some(None) => is_confirmed(db, &old)?,
+                        None => false,
+                    };
                     let row = params![key, encode(&old)];
                     if has_word {
                         db.prepare_cached("INSERT OR IGNORE INTO taken VALUES (?, ?)")?

@@ -135,7 +135,15 @@ pub enum Error {
     /// The service cannot start as configured.
     #[error("{0}")]
     Setup(String),
+    /// A command found no books, and only the service makes them.
+    #[error(
+        "There are no books yet in the `database`. Nothing was changed. Mount or restore them, or if there are none, \
+         start the service once."
+    )]
+    NoBooks,
 }
+
+const RETRY: &str = "Send the same request again, with the same idempotency key.";
 
 impl Error {
     fn advice(&self) -> (u16, &'static str, &'static str) {
@@ -229,15 +237,12 @@ impl Error {
             | Self::Database(_)
             | Self::Client(_)
             | Self::Setup(_)
+            | Self::NoBooks
             | Self::Table(_)
             | Self::TableUnfit(_)
             | Self::TableLost
             | Self::TableUnnamed
-            | Self::SendLog(..) => (
-                503,
-                "unavailable",
-                "Send the same request again, with the same idempotency key.",
-            ),
+            | Self::SendLog(..) => (503, "unavailable", RETRY),
         }
     }
 }

@@ -62,6 +62,8 @@ impl Keeping {
 pub enum Enrolment {
     /// The books follow that table already.
     Unchanged,
+    /// The network was founded again, and the log of its first books has begun there.
+    Begun,
     /// The log has moved there from this machine's files.
     Moved,
     /// The table lacked something that the books or this machine had seen. It now goes on from the books, and signing is halted.
@@ -121,7 +123,23 @@ impl Merchant {
 
         // Books that are made here would not get their salt from the key.
         let connect = |keeping| Books::connect(config, network, keeping, None);
-        let mut books = connect(Keeping::Nowhere).await?;
+        let mut books = match connect(Keeping::Nowhere).await {
+            // Settings that were kept have had no `init` on this network.
+            Err(Error::NoBooks)
+                if config.predates(network)
+                    && table.inspect(&Default::default()).await?.0.position == 0 =>
+            {
+                if logs.exists() {
+                    return Err(Error::Setup(format!(
+                        "There are no books, but {} has a send log. If that is the former network's, move it away. \
+                         Otherwise restore the books.",
+                        logs.display()
+                    )));
+                }
+                return table.begin_log().await.map(|()| Enrolment::Begun);
+            }
+            books => books?,
+        };
         let head = books.head().await?;
         if head.is_none() {
             books = connect(Keeping::files(config, &logs, &name)?).await?;

@@ -219,6 +219,8 @@ impl Merchant {
         tasks.spawn(keep("heartbeat", self.clone(), treasury::heartbeat));
         let watch = |merchant: Arc<Self>| async move { merchant.books.watch().await };
         tasks.spawn(keep("watch", self.clone(), watch));
+        let links = |it: Arc<Self>| async move { it.books.finish_former_links().await };
+        tasks.spawn(keep("former links", self.clone(), links));
         let upgrade =
             |it: Arc<Self>| async move { it.books.stay_current(it.client.network()).await };
         tasks.spawn(keep("upgrading", self.clone(), upgrade));

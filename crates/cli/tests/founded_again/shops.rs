@@ -383,3 +383,105 @@ fn stale_books_that_add_up_pay_no_old_key_again() {
         "stale books add up"
     );
 }
+
+fn link_of_alice(shop: &Shop) -> Value {
+    post(
+        shop,
+        "deposit-links",
+        "link",
+        json!({ "customer": "alice" }),
+    )
+}
+
+/// Z7770 and Z7776.
+#[test]
+fn a_link_waits_for_the_former_books_and_then_takes_its_deposits() {
+    let net = Net::start("");
+    let old = shop(&net);
+    let link = link_of_alice(&old)["id"].as_str().unwrap().to_owned();
+    let net = founded_again_beside(net, old);
+
+    let (new, bob) = (shop(&net), net.address("bob"));
+    net.run(&format!(
+        "pay {bob} 250 --reference {link} --not-paid-before"
+    ))
+    .ok();
+    eventually("it is recorded", || read(&new, "payments")[0].is_object());
+    assert_eq!(link_of_alice(&new)["code"], "may_be_paid");
+    let new = restarted(&net, new, FORMER);
+    eventually("it is Alice's", || {
+        read(&new, "payments?customer=alice")[0]["amount"] == "25000"
+    });
+    assert_eq!(link_of_alice(&new)["id"], link);
+}
+
+/// Z7771. The former books began after a lost machine, and know these requests only from the ledger.
+#[test]
+fn former_books_that_had_a_loss_pay_no_old_key_again() {
+    let net = Net::start("--indexer");
+    let (lost, alice) = (shop(&net), net.address("alice"));
+    let referenced = json!({ "recipient": alice, "amount": "5", "reference": "ab".repeat(16) });
+    let pay = |shop: &Shop| post(shop, "payouts", "referenced", referenced.clone());
+    eventually("it is paid", || pay(&lost)["status"] == "confirmed");
+    let large = json!({ "recipient": alice, "amount": "99999999" });
+    let ask = |shop: &Shop| post(shop, "payouts", "cancelled", large.clone());
+    let cancel = format!("payouts/{}/cancel", ask(&lost)["id"].as_str().unwrap());
+    post(&lost, &cancel, "cancel", json!({}));
+    eventually("it is cancelled", || ask(&lost)["status"] == "cancelled");
+    drop(lost);
+    let logs = format!("localnet/wallets/bob/send-logs-{}", net.network().id());
+    fs::remove_dir_all(net.path(&logs)).unwrap();
+    for file in ["merchant.db", "merchant.db-wal", "merchant.db-shm"] {
+        _ = fs::remove_file(net.path(file));
+    }
+    let old = Shop::serve(&net);
+    eventually("it signs", || {
+        let treasury = read(&old, "treasury");
+        let order = |path: &str| {
+            old.call(
+                &old.config.api_key,
+                &format!("POST /v1/treasury/{path}"),
+                "{}",
+            )
+        };
+        for instance in treasury["instances"].as_array().unwrap() {
+            if instance["checked_in"] == false {
+                order(&format!(
+                    "instances/{}/retire",
+                    instance["id"].as_str().unwrap()
+                ));
+            }
+        }
+        order("resume");
+        treasury["state"] == "signing"
+    });
+    eventually("it has learnt both", || {
+        ["discovered", "upkeep"]
+            .iter()
+            .all(|kind| read(&old, &format!("payouts?kind={kind}"))[0]["status"] == "confirmed")
+    });
+    let net = founded_again_beside(net, old);
+
+    let new = restarted(&net, shop(&net), FORMER);
+    assert_eq!(pay(&new)["code"], "may_be_paid");
+    let code = code_of_doubt(&new, "`discovered` payouts");
+    let new = restarted(&net, new, &format!("{FORMER}\nchecked = '{code}'"));
+    assert_eq!(ask(&new)["code"], "may_be_paid");
+    assert_eq!(withdraw(&net, &new, "new", 7), "confirmed");
+}
+
+/// Z7774. `scripts/test-postgres` names a server.
+#[test]
+fn a_shop_with_a_table_may_keep_its_settings() {
+    let Ok(server) = std::env::var("LANTERN_TEST_TABLE") else {
+        return;
+    };
+    let net = Net::start("");
+    let old = Shop::start(&net, &format!("--send-log-table {server}/postgres"));
+    let net = founded_again_beside(net, old);
+    net.run("merchant").fails("merchant send-log");
+    assert_eq!(net.run("merchant send-log").ok()["send_log"], "begun");
+    net.run("merchant send-log").fails("no books yet");
+    let new = restarted(&net, Shop::serve(&net), FORMER);
+    assert_eq!(withdraw(&net, &new, "one", 5), "confirmed");
+}

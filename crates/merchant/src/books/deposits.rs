@@ -18,7 +18,7 @@ use std::collections::{HashMap, HashSet};
 const REVISION: &str = "link ";
 
 /// Picks the payments with a link's reference that are nobody's yet.
-const UNMATCHED: &str =
+pub(super) const UNMATCHED: &str =
     "invoice IS NULL AND customer IS NULL AND deposit_status IS NULL AND reference";
 
 pub(super) fn revision_row(link: Reference, revision: u64) -> HistoryCursor {
@@ -36,23 +36,15 @@ pub struct LinkOrder {
 }
 
 impl Books {
-    /// Gives each order its customer's link, which is made if it does not exist.
+    /// Gives each order its customer's link, which is made if it does not exist, as it was on a former network.
     pub async fn open_deposit_links(
         &self,
         orders: Vec<LinkOrder>,
     ) -> Result<Vec<Result<DepositLink, Error>>, Error> {
-        self.open_links(orders, &HashMap::new()).await
-    }
-
-    /// The same, where some customers have been `given` their references on a former network.
-    pub(super) async fn open_links(
-        &self,
-        orders: Vec<LinkOrder>,
-        given: &HashMap<String, Reference>,
-    ) -> Result<Vec<Result<DepositLink, Error>>, Error> {
+        let customers = Vec::from_iter(orders.iter().map(|order| &order.customer));
+        let mut former = self.past.links(&customers).await?;
         let mut write = self.write().await?;
         let Treasury { salt, .. } = sql::only(&mut write.db).await?;
-        let customers = Vec::from_iter(orders.iter().map(|order| &order.customer));
         let found = sql::find::<DepositLink>(&mut write.db, "customer", &customers).await?;
         let mut revisions = write.link_revisions(&found).await?;
         let mut links: HashMap<_, _> = (found.into_iter())
@@ -61,18 +53,22 @@ impl Books {
 
         let (mut answers, mut revised) = (Vec::new(), HashMap::new());
         for LinkOrder { customer, metadata } in orders {
-            let known = links.remove(&customer);
+            let (known, given) = (links.remove(&customer), former.remove(&customer));
+            if let (None, None, Some(refusal)) = (&known, &given, self.past.refusal_of_link()) {
+                answers.push(Err(refusal));
+                continue;
+            }
             // A link that seems new may be in the log of an instance that is awaited.
             let is_replaced = |metadata: &Metadata| {
                 write.awaits_instances() || known.iter().any(|it| it.metadata != *metadata)
             };
             let is_revised = metadata.as_ref().is_some_and(is_replaced);
             let mut link = known.unwrap_or_else(|| DepositLink {
-                id: given.get(&customer).copied().unwrap_or_else(|| {
+                id: given.as_ref().map(|it| it.id).unwrap_or_else(|| {
                     hashed_reference(&[b"lantern/deposit", &salt.0, customer.as_bytes()])
                 }),
                 customer: customer.clone(),
-                metadata: Metadata::default(),
+                metadata: given.map(|it| it.metadata).unwrap_or_default(),
                 received: 0,
                 created_at: write.now,
                 position: write.position(),
@@ -85,7 +81,7 @@ impl Books {
                 revisions.insert(link.id, next);
                 revised.insert(link.id, revision_row(link.id, next));
             }
-            answers.push(link.clone());
+            answers.push(Ok(link.clone()));
             links.insert(customer, link);
         }
         sql::put(&mut write.db, &Vec::from_iter(revised.into_values())).await?;
@@ -105,7 +101,7 @@ impl Books {
             let ids = Vec::from_iter(links.iter().map(|link| link.id));
             let stored = sql::find::<DepositLink>(&mut write.db, "id", &ids).await?;
             let sums: HashMap<_, _> = stored.iter().map(|it| (it.id, it.received)).collect();
-            for answer in &mut answers {
+            for answer in answers.iter_mut().flatten() {
                 answer.received = sums[&answer.id];
             }
         }
@@ -121,7 +117,7 @@ impl Books {
             true => Err(Error::CatchingUp),
             false => Ok(link),
         };
-        Ok(answers.into_iter().map(answer).collect())
+        Ok(answers.into_iter().map(|it| it.and_then(answer)).collect())
     }
 }
 

@@ -7,6 +7,7 @@
 use super::{
     Books, LinkOrder, PAGE,
     lane_notes::{note, store},
+    losses::Loss,
     migrations,
     pool::Pool,
     sql,
@@ -19,10 +20,20 @@ use lantern_protocol::{Digest, Network, Reference};
 use serde::{Deserialize, Serialize};
 use sql::Record;
 use sqlx::AnyConnection;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    time::Duration,
+};
+use tokio::time::sleep;
 
 /// The name under which books keep their [`Ancestry`], among the cursors.
 const ANCESTRY: &str = "former networks";
+
+/// Picks a transfer that some request may have asked for, and that does not say which (`twins.rs`).
+const TWIN: &str = "WHERE kind = 'discovered' AND id <> reference LIMIT 1";
+
+/// How long links that could not be carried over wait for the next try.
+const RETRY: Duration = Duration::from_secs(1);
 
 /// What the service knows of its past on other networks.
 #[derive(Default)]
@@ -30,6 +41,8 @@ pub struct Past {
     /// Why it may have one that it does not know, and what the operator can do.
     doubt: Option<String>,
     books: Vec<(Digest, Pool)>,
+    /// Whether any of those may have forgotten records.
+    has_loss: bool,
     /// How much of the opening balance funds nothing.
     pub withheld: u128,
 }
@@ -70,6 +83,8 @@ struct Ending {
     spent: u128,
     withheld: Vec<Payment>,
     has_open_line: bool,
+    has_twin: bool,
+    has_loss: bool,
     ancestry: Ancestry,
 }
 
@@ -108,6 +123,7 @@ impl Past {
                 tracing::warn!("the former deposit {} is withheld", deposit.id);
                 past.withheld += deposit.withheld();
             }
+            past.has_loss |= ending.has_loss;
             past.books.push((ending.totals.network, pool));
             endings.push(ending);
         }
@@ -161,10 +177,12 @@ impl Past {
         known.or_else(|| self.doubt.clone().map(Error::PastUnknown))
     }
 
-    /// What refuses each of the payouts with `ids` that the former books have, or may have.
+    /// What refuses each of the payouts with `ids` that the former books have, or may have. They may have only its call-off.
     pub async fn refusals(&self, ids: &[Reference]) -> Result<Vec<Option<Error>>, Error> {
-        let found = self.find::<Asked>("id", ids).await?;
-        let used: HashSet<_> = found.into_iter().map(|it| it.id).collect();
+        let pair = |id| [id, Payout::counterpart(id)];
+        let asked = Vec::from_iter(ids.iter().copied().flat_map(pair));
+        let found = self.find::<Asked>("id", &asked).await?;
+        let used: HashSet<_> = found.into_iter().flat_map(|it| pair(it.id)).collect();
         Ok(Vec::from_iter(
             ids.iter().map(|id| self.refusal::<Asked>(used.get(id))),
         ))
@@ -183,10 +201,28 @@ impl Past {
         Ok(move |key: &String| self.refusal::<Billed>(used.get(key)))
     }
 
+    /// The link that each of `customers` had, if any. The books that are named first decide.
+    pub(super) async fn links(
+        &self,
+        customers: &[&String],
+    ) -> Result<HashMap<String, DepositLink>, Error> {
+        let found = self.find::<DepositLink>("customer", customers).await?;
+        Ok(found
+            .into_iter()
+            .rev()
+            .map(|it| (it.customer.clone(), it))
+            .collect())
+    }
+
+    /// What refuses a first link, since its customer may have had another.
+    pub(super) fn refusal_of_link(&self) -> Option<Error> {
+        self.refusal::<DepositLink>(None)
+    }
+
     /// Whether the former books have the `R` with `id`, or may have.
     pub async fn may_have<R: Record>(&self, id: &str) -> Result<bool, Error> {
         let select = format!("SELECT id FROM {} WHERE id = $1", R::TABLE);
-        let mut has = self.doubt.is_some();
+        let mut has = self.doubt.is_some() || self.has_loss;
         for (_, pool) in &self.books {
             let query =
                 sqlx::query(sqlx::AssertSqlSafe(select.clone())).bind(id.replace('\0', " "));
@@ -199,8 +235,21 @@ impl Past {
 }
 
 impl Books {
+    /// Takes the links that the start could not. One that has been paid already waits until every refund is known.
+    pub async fn finish_former_links(&self) -> Result<(), Error> {
+        while !self.past.books.is_empty() {
+            if self.is_surveyed() && self.take_former_links().await? {
+                break;
+            }
+            sleep(RETRY).await;
+        }
+        Ok(())
+    }
+
     /// Gives each customer of the former books the link that they had, so that their next deposit is theirs, and is screened.
-    pub(super) async fn take_former_links(&self) -> Result<(), Error> {
+    /// Says whether all have theirs.
+    pub(super) async fn take_former_links(&self) -> Result<bool, Error> {
+        let mut is_done = true;
         for (network, pool) in &self.past.books {
             let name = format!("links of {network}");
             if note(&mut *self.readers.acquire().await?, &name).await? {
@@ -214,31 +263,24 @@ impl Books {
                 let Some(last) = links.last() else { break };
                 after = last.id.to_string();
 
-                let mut given: HashMap<_, _> = links
-                    .iter()
-                    .map(|it| (it.customer.clone(), it.id))
-                    .collect();
-                let customers = Vec::from_iter(links.iter().map(|it| &it.customer));
-                let mut db = self.readers.acquire().await?;
-                for known in sql::find::<DepositLink>(&mut db, "customer", &customers).await? {
-                    given.remove(&known.customer);
-                }
-                drop(db);
-                let new = links
-                    .into_iter()
-                    .filter(|it| given.contains_key(&it.customer));
-                let orders = new.map(|it| LinkOrder {
-                    customer: it.customer,
-                    metadata: Some(it.metadata),
+                let mut new = Vec::from_iter(links.into_iter().map(|it| it.customer));
+                let known: Vec<DepositLink> =
+                    sql::find(&mut *self.readers.acquire().await?, "customer", &new).await?;
+                let known: HashSet<_> = known.into_iter().map(|it| it.customer).collect();
+                new.retain(|customer| !known.contains(customer));
+                let orders = new.into_iter().map(|customer| LinkOrder {
+                    customer,
+                    metadata: None,
                 });
-                has_all &=
-                    (self.open_links(orders.collect(), &given).await?.iter()).all(Result::is_ok);
+                let answers = self.open_deposit_links(orders.collect()).await?;
+                has_all &= answers.iter().all(Result::is_ok);
             }
             let mut write = self.write().await?;
             store(&mut write.db, &name, &has_all).await?;
             write.commit().await?;
+            is_done &= has_all;
         }
-        Ok(())
+        Ok(is_done)
     }
 }
 
@@ -276,6 +318,7 @@ fn doubts(config: &Config, network: &Network, endings: &[Ending]) -> BTreeSet<St
         totals,
         ancestry,
         has_open_line,
+        has_twin,
         ..
     } in endings
     {
@@ -283,6 +326,11 @@ fn doubts(config: &Config, network: &Network, endings: &[Ending]) -> BTreeSet<St
         if *has_open_line {
             doubts.insert(format!(
                 "{books} have an open write-off, which may have paid any key."
+            ));
+        }
+        if *has_twin {
+            doubts.insert(format!(
+                "{books} have `discovered` payouts that name no key, so a request with its own `reference` may be one of those."
             ));
         }
         if ancestry.is_in_doubt {
@@ -329,6 +377,8 @@ async fn read(old: &Config, network: &Network) -> Result<(Pool, Ending), Error> 
         spent: treasury.map_or(0, |it| it.spent),
         withheld: sql::select(&mut db, super::deposit_states::WITHHELD, &[]).await?,
         has_open_line: written_off.iter().any(Payout::is_open_line),
+        has_twin: !sql::select::<Asked>(&mut db, TWIN, &[]).await?.is_empty(),
+        has_loss: Loss::read(&mut db).await?.is_some_and(|it| it.is_certain),
         ancestry: note(&mut db, ANCESTRY).await?,
     };
     db.rollback().await?;

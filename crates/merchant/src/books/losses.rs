@@ -38,7 +38,7 @@ pub struct Loss {
     #[serde(default)]
     lane: u16,
     /// Whether it, or any before it, was certain.
-    is_certain: bool,
+    pub(super) is_certain: bool,
     /// Whether the books have since been proved to hold every payment.
     pub(super) is_reconciled: bool,
     /// Whether signing has been halted ever since. The treasury's reason cannot tell, since a later one replaces it.

@@ -89,7 +89,7 @@ pub async fn migrate(db: &mut AnyConnection, cold: Option<Address>) -> Result<()
 /// Fails unless there are books, and no step is due.
 pub async fn check_current(db: &mut AnyConnection) -> Result<(), Error> {
     match version(db).await? {
-        0 => Err(no_books()),
+        0 => Err(Error::NoBooks),
         VERSION => Ok(()),
         found if found < VERSION => Err(Error::Setup(format!(
             "These books have the older version {found}, and only the service migrates them. Nothing was changed. \
@@ -97,14 +97,6 @@ pub async fn check_current(db: &mut AnyConnection) -> Result<(), Error> {
         ))),
         found => Err(refusal(found)),
     }
-}
-
-pub fn no_books() -> Error {
-    Error::Setup(
-        "There are no books yet in the `database`. Nothing was changed. Mount or restore them, or if there are none, \
-         start the service once."
-            .into(),
-    )
 }
 
 /// The database's version, or zero if it is empty.

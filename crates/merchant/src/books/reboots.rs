@@ -2,7 +2,8 @@
 //! recorded in it:** nothing waited that could become one, and the ledger shows no transfer that the books lacked.
 
 use super::{
-    Comparison, Write,
+    Comparison, PAGE, Write,
+    deposits::UNMATCHED,
     lane_notes::{note, store},
     sql,
 };
@@ -10,7 +11,8 @@ use crate::{
     Error, Payout,
     records::{Payment, Treasury},
 };
-use lantern_protocol::Millis;
+use lantern_protocol::{Millis, Reference};
+use lantern_wallet_rules::names_nothing;
 use serde::{Deserialize, Serialize};
 use sqlx::AnyConnection;
 
@@ -52,7 +54,9 @@ impl Write<'_> {
         };
         let clause = format!("{UNENDED} {claimable} LIMIT 1");
         let unended: Vec<Payout> = sql::select(&mut self.db, &clause, &[]).await?;
-        let is_at_rest = unended.is_empty() && self.totals.withheld == 0;
+        let is_at_rest = unended.is_empty()
+            && self.totals.withheld == 0
+            && !self.may_have_early_deposit().await?;
 
         let last_payment = match Reboot::read(&mut self.db).await? {
             Some(earlier) if earlier.since == since => Some(earlier.last_payment),
@@ -67,6 +71,22 @@ impl Write<'_> {
         });
         self.note_gap_until_now().await?;
         store(&mut self.db, NAME, &reboot.filter(|_| is_at_rest)).await
+    }
+
+    /// Whether a payment is nobody's, and may have a link's reference. A request for that link credits it, with no transfer.
+    async fn may_have_early_deposit(&mut self) -> Result<bool, Error> {
+        let page =
+            format!("WHERE {UNMATCHED} > $1 AND sender <> $2 ORDER BY reference LIMIT {PAGE}");
+        let mut after = Reference::default();
+        loop {
+            let values = [after.to_string().into(), self.totals.id.to_string().into()];
+            let found: Vec<Payment> = sql::select(&mut self.db, &page, &values).await?;
+            match found.last() {
+                None => return Ok(false),
+                Some(_) if found.iter().any(|it| !names_nothing(it.reference)) => return Ok(true),
+                Some(last) => after = last.reference,
+            }
+        }
     }
 
     /// The number of that payment. Resuming pays the account itself, and the survey counts any older payment of that kind.

@@ -2167,6 +2167,38 @@ async fn a_snapshot_that_passes_for_a_reboot_takes_no_other_line_either() {
     }
 }
 
+/// Z7775. What the snapshot loses is the credit of a deposit whose link the books had lost.
+#[tokio::test]
+async fn a_snapshot_that_passes_for_a_reboot_takes_no_credit() {
+    let mut shop = Shop::funded(1_000).await;
+    let link = shop.link_of("ada").await;
+    shop.paid("before", 100).await;
+    shop.lose_everything().await;
+    shop.pay(link["id"].as_str().unwrap(), 500);
+    let has_it = |all: &Value| {
+        all.as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["amount"] == "500")
+    };
+    eventually(async || Some(shop.get("/v1/payments").await).filter(has_it)).await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.treasury_once("signing").await;
+    // A payout that is yet to be claimed would keep the gap too.
+    shop.paid("before", 100).await;
+    shop.linger().await;
+    let snapshot = shop.snapshot().await;
+    assert_eq!(shop.link_of("ada").await["received"], "500");
+    let end = now() + 1;
+    shop.default_statement_until(end).await;
+
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.linger().await;
+    shop.assert_is_forgotten(end).await;
+}
+
 /// Z7071. Whether or not the disk has gone back, no line can have been lost.
 #[tokio::test]
 async fn a_shop_that_was_off_and_unpaid_gives_a_period_that_ended_meanwhile() {
