@@ -2410,3 +2410,17 @@ A model that made none of those changes read them.
 - `a_stranger_cannot_use_up_the_room…` and `a_file_system_that_holds_both_budgets…` moved from a cut to thin links. They are as strict, in another scene.
 - U34's test has the same bound, but **would pass without the call in `serve.rs`.**
 - The rest are as strict.
+## The verdict on the tests of holders and vaults
+
+A model that made none of the changes from `a6938b28` to `a5129076` judged them.
+
+| Test | Verdict |
+|---|---|
+| `two_of_three_pay_…`, `nobody_is_given_the_shares_of_two_seats` | As strict |
+| `a_ceremony_refuses_bad_plans_…` | As strict, for changed behaviour. The guide's "runs the same command again" now exits with an error once the ceremony has ended |
+| `a_database_is_refused_unless_it_syncs…`, and that of Y23 | As strict |
+| `a_replaced_holder_takes_nothing_even_with_anothers_old_backup` | Weaker alone: it shows only that old folders refuse another account's draft. Its attack lives on, as strict, in the new expected failure |
+| `an_archive_finds_the_one_peer…`, which had no entry | Stricter |
+| The deleted script of Z7048, which had no entry | Weaker: two real users became one user's check of mode bits |
+
+Nobody has judged this later change, in "Doubt a draft's old order, and let a move outlast a new key": `no_order_is_paid_again_after_a_new_founding_…` demanded that a holder sign its own old order once the file existed, which is Z7821. It now asks that of a new order, and demands a refusal of the old.

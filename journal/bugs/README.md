@@ -1226,3 +1226,8 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7690](Z7690-the-lab-runs-out-of-files.md) | 3 | The lab runs out of files, and cannot judge a run that has stalled | Fixed |
 | [Z7691](Z7691-a-recovery-is-slower-than-0.2.0s.md) | 3 | A plain recovery takes 10 s, where that of 0.2.0 took 7 | Partly fixed |
 | [Z7780](Z7780-an-unlisted-gateways-feed-falls-behind.md) | 3 | An unlisted gateway's feed falls far behind, while it pays and reads promptly | Open |
+| [Z7820](Z7820-the-unit-forbids-sharing-a-vault.md) | 2 | Under the shipped unit, validators with different users still cannot share a vault's folder | Open |
+| [Z7821](Z7821-holders-sign-their-own-old-order.md) | 3 | After founding again, holders pay an order that their own folders had signed | Fixed |
+| [Z7822](Z7822-two-groups-sign-one-slot.md) | 3 | In a half-done hand-over, four honest holders sign two transfers for one slot | Open |
+| [Z7823](Z7823-a-new-key-blocks-a-hand-over.md) | 3 | A change of a validator's key during the move blocks the hand-over | Fixed |
+| [Z7824](Z7824-an-old-move-serves-again.md) | 3 | The files of one move serve for every later replacement | Open |

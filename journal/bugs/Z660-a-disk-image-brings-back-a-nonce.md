@@ -41,7 +41,7 @@ That needs a proof in zero knowledge of a hash. Such a scheme was not built, and
 
 > 2027-01-10, `6b8a55a2`. Rank 1. Still open.
 
-It found and closed two other ways back to a nonce: [randomness that goes back](Z7740-a-snapshot-draws-the-same-nonce.md), and [hibernation](Z7741-hibernation-puts-a-ticket-on-disk.md). The last holder to approve a request is now safe from any snapshot. For the others, these were worked through on paper, and none was built:
+It found and closed two other ways back to a nonce: [randomness that goes back](Z7740-a-snapshot-draws-the-same-nonce.md), and [hibernation](Z7741-hibernation-puts-a-ticket-on-disk.md). A holder who completes the threshold at its first sight of a transfer is now safe from any snapshot. For the others, these were worked through on paper, and none was built:
 
 | Idea | Why it fails |
 |---|---|
@@ -58,3 +58,15 @@ It found and closed two other ways back to a nonce: [randomness that goes back](
 A rule that names a fixed holder to go last helps only that one.
 
 So the cures are state outside the holders, or another scheme. Each is a choice, so this is no limit.
+
+### The second reader's verdict
+
+A model accepted that claim as one about FROST, and no limit, with these flaws:
+
+1. This page and `nonce.rs` called the last holder to approve safe. But `approve` reuses a ready nonce for the same transfer, so one who was shown the draft before signs with that, and the carrier chooses the order. It ran this. Both texts are corrected.
+2. Three equations give `s` only if the rows `(1, ρ, cλ)` are independent. That `ρ` and `c` differ is not enough. For a random hash it holds with overwhelming probability.
+3. "It must, or no request could begin with it" does not follow, since a fixed order lets any `t` sign. Choose the honest holder after the order: with `t ≥ 2`, some signer is not last.
+4. "All its inputs come from them" omits the person, who must agree three times to one transfer. Only the table covers commitments that are published ahead.
+5. "This would work", of validators fixing the set, has no proof. The arithmetic of `2q − (n − 1) ≥ t` is right.
+
+It also left a lead, not run: ceremonies use bare `OsRng`, so with replayed randomness two replacement plans may give a helper two deltas whose difference yields a share.

@@ -12,3 +12,5 @@
 **The cost.** Five more system calls for a parcel. A kill between making a folder and opening it shuts the others out until its maker is back, or the hour ends.
 
 **The test** is `whoever_may_write_to_a_vault_may_write_to_the_folders_in_it`, in `vault/src/tests.rs`.
+
+Under the shipped unit this fix fails: see [Z7820](Z7820-the-unit-forbids-sharing-a-vault.md).

@@ -65,6 +65,9 @@ pub enum Args {
         /// Where to save the signed transfer
         #[arg(long, default_value = "signed.json", value_name = "FILE")]
         out: PathBuf,
+        /// You have checked that this order was not paid before the network was founded again
+        #[arg(long)]
+        not_paid_before: bool,
         #[command(flatten)]
         folder: FolderOptions,
     },
@@ -125,7 +128,12 @@ pub fn run(args: Args, output: Output) -> Result<()> {
             begin(open(&wallet)?.replace(&moved, changes)?, &out, output)
         }
         Args::Join(turn) => turn.join(output),
-        Args::Sign { turn, out, folder } => turn.sign(&folder, &out, output),
+        Args::Sign {
+            turn,
+            out,
+            not_paid_before,
+            folder,
+        } => turn.sign(&folder, &out, not_paid_before, output),
     }
 }
 
@@ -228,7 +236,13 @@ impl Turn {
         Ok(())
     }
 
-    fn sign(&self, folder: &FolderOptions, out: &Path, output: Output) -> Result<()> {
+    fn sign(
+        &self,
+        folder: &FolderOptions,
+        out: &Path,
+        not_paid_before: bool,
+        output: Output,
+    ) -> Result<()> {
         let network = folder.genesis()?;
         let (mut request, file) = match read_json::<Draft>(&self.file, "a draft") {
             Ok(draft) => (
@@ -245,7 +259,11 @@ impl Turn {
         if !self.yes {
             confirm(&description)?;
         }
-        let signing = open(&self.wallet)?.sign(&network, &mut request)?;
+        let mut holder = open(&self.wallet)?;
+        if not_paid_before {
+            holder = holder.not_paid_before();
+        }
+        let signing = holder.sign(&network, &mut request)?;
         write_json(&file, &request)?;
 
         let path = file.display();

@@ -3,6 +3,8 @@
 mod harness;
 #[path = "keys/keeping.rs"]
 mod keeping;
+#[path = "keys/moving.rs"]
+mod moving;
 
 use harness::{
     Net, Outcome, PATIENCE, Process,

@@ -470,6 +470,8 @@ fn by_contents(db: &Connection, rows: &str, asked: &[Asked<'_>]) -> rusqlite::Re
             if is_link {
                 (earlier.key, earlier.is_own) = (link.clone(), true);
             }
+            // With no key on either side, as with drafts, nothing says that the new one is not the old one again.
+            earlier.is_own &= earlier.key.is_some() || asked.key.is_some() || asked.is_rest;
             if asked.likeness(&earlier) != Likeness::Other {
                 found.push((index, Some(earlier.transfer)));
             }

@@ -63,6 +63,7 @@ pub struct Holder {
     handle: File,
     passphrase: Zeroizing<String>,
     memory: Memory,
+    not_paid_before: bool,
 }
 
 impl Holder {
@@ -100,6 +101,7 @@ impl Holder {
                 approval: None,
                 helped: Vec::new(),
             },
+            not_paid_before: false,
         };
         holder.save().map(|()| holder)
     }
@@ -121,7 +123,14 @@ impl Holder {
             passphrase: Zeroizing::new(passphrase.into()),
             memory: serde_json::from_slice(&memory)
                 .map_err(|_| failed(io::ErrorKind::InvalidData.into()))?,
+            not_paid_before: false,
         })
+    }
+
+    /// This holder, with the caller's word that a request's order was not paid before the network was founded again.
+    pub fn not_paid_before(mut self) -> Self {
+        self.not_paid_before = true;
+        self
     }
 
     fn save(&self) -> Result<(), Error> {
@@ -281,6 +290,7 @@ impl Holder {
             identity: &self.memory.identity,
             share: &share,
             approval: &mut self.memory.approval,
+            not_paid_before: self.not_paid_before,
         };
         let mut next = request.clone();
         let signing = cosigner.advance(&mut next)?;

@@ -4,7 +4,7 @@
 
 use crate::{Error, require};
 use lantern_client::Draft;
-use lantern_protocol::{Address, Network, Receipt, Verify as _};
+use lantern_protocol::{Address, Invalid, Network, Receipt, Verify as _};
 
 /// A final transfer of all that its account could pay.
 pub struct Move(Address);
@@ -13,7 +13,14 @@ impl Move {
     /// Checks that `draft` left too little for another, and that `receipt` is its receipt. What came later does not count,
     /// or a trickle of payments could keep a leaver in.
     pub fn check(network: &Network, draft: &Draft, receipt: &Receipt) -> Result<Self, Error> {
-        let (counters, transfer) = (draft.check(network)?, draft.transfer);
+        // The draft speaks of the past, so the keys of its time vouch for it, unless too many have been retired since.
+        let then = network.at_genesis();
+        let (counters, transfer) = (draft.check(&then)?, draft.transfer);
+        (network.learn(then.rosters().open().to_vec())).map_err(lantern_client::Error::from)?;
+        require(
+            !network.could_be_forged(then.committee().number()),
+            "too many validators' keys have changed since that draft. Pay the old address a little, and move that",
+        )?;
         let spent = counters.debited + u128::from(transfer.amount);
         let reserve = u128::from(network.parameters().reserve);
         require(
@@ -23,8 +30,13 @@ impl Move {
                 && transfer.recipient != transfer.sender,
             "that draft leaves money in the account, which old shares could take. Move all but the reserve",
         )?;
+        let verdict = receipt.verify(network).map(drop);
         require(
-            receipt.verify(network).is_ok() && *receipt.transfer() == transfer,
+            !matches!(verdict, Err(Invalid::Committee)),
+            "that receipt names validators' keys that this machine does not know. Put the network's rosters.json beside its genesis.json",
+        )?;
+        require(
+            verdict.is_ok() && *receipt.transfer() == transfer,
             "that is no valid receipt for the draft",
         )?;
         Ok(Self(transfer.sender))

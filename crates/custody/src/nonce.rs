@@ -27,7 +27,7 @@ const RESUME: &str = "/sys/power/resume";
 const TMPFS_MAGIC: i128 = 0x0102_1994;
 
 /// A new nonce. A snapshot can bring back the kernel's randomness too, so it also depends on all that is known of its `purpose`.
-/// The last holder to approve knows everything, and so never answers two challenges with one nonce.
+/// A holder who completes the threshold at its first sight of a transfer knows everything, and so never answers two challenges with one nonce.
 pub(crate) fn draw(key: &KeyPackage, purpose: Digest) -> (SigningNonces, SigningCommitments) {
     round1::commit(key.signing_share(), &mut Hedged(purpose))
 }

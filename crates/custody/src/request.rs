@@ -2,7 +2,7 @@
 //!
 //! Each holder first *approves* it, by committing to a nonce. Once enough have, each of those adds its part of the
 //! signature. Before it does, its outbox takes the slot. Any two majorities share a holder, so honest holders never
-//! sign two transfers for one slot.
+//! sign two transfers for one slot, unless a hand-over has given them two groups (bug Z7822).
 
 use crate::{
     Error,
@@ -86,6 +86,7 @@ pub(crate) struct Cosigner<'a> {
     pub identity: &'a Identity,
     pub share: &'a Share,
     pub approval: &'a mut Option<Approval>,
+    pub not_paid_before: bool,
 }
 
 impl Cosigner<'_> {
@@ -124,6 +125,9 @@ impl Cosigner<'_> {
             usize::from(group.threshold),
         );
         let mut wallet = OfflineWallet::open(self.folder, self.network.clone())?.shared();
+        if self.not_paid_before {
+            wallet = wallet.not_paid_before();
+        }
         wallet.check(draft)?;
         let bytes = draft.transfer.signable(self.network).to_bytes();
         verify(approvals, &group.holders, context)?;

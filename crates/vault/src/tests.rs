@@ -69,6 +69,32 @@ async fn whoever_may_write_to_a_vault_may_write_to_the_folders_in_it() {
     }
 }
 
+/// Bug Z7820. The test above, where `chmod` refuses the setgid bit, as under the unit's `RestrictSUIDSGID`.
+#[test]
+#[should_panic(expected = "the folders stayed shut")]
+fn a_vault_is_shared_though_chmod_refuses_the_setgid_bit() {
+    let script = r#"set -e; cc -shared -fPIC -o unit.so -x c - <<'END'
+#include <errno.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+int chmod(const char *path, mode_t mode) {
+  static int calls; // The first is the test's own, as the operator.
+  return calls++ && mode & S_ISGID ? errno = EPERM, -1 : fchmodat(AT_FDCWD, path, mode, 0);
+}
+END
+LD_PRELOAD=$PWD/unit.so "$0" whoever_may_write_to_a_vault"#;
+    let folder = tempfile::tempdir().unwrap();
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", script]).current_dir(&folder);
+    let ran = shell
+        .arg(std::env::current_exe().unwrap())
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&[ran.stdout, ran.stderr].concat()).into_owned();
+    assert!(!said.contains("left == right"), "the folders stayed shut");
+    assert!(said.contains("1 passed"), "{said}");
+}
+
 /// A vault whose listing has this many pages, each with one long name.
 async fn vault_of_pages(pages: usize) -> Vault {
     let list = move |uri: axum::http::Uri| async move {

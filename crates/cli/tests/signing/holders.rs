@@ -167,13 +167,53 @@ fn no_order_is_paid_again_after_a_new_founding_without_a_holders_word() {
     net.run(&format!("draft {bob} 5 --from {cold}")).ok();
     sign_by(&net, ["security", "legal"], "draft.json");
     net.run("finish signed.json").ok();
-    net.run(&order("ab")).ok();
+    net.run(&order("cd")).ok();
     for name in ["security", "legal"] {
         let refusal = sign(&net, name, "draft.json").fails("founded again");
         let (_, word) = refusal["error"].as_str().unwrap().rsplit_once(' ').unwrap();
         fs::write(net.path(word), "").unwrap();
         sign(&net, name, "draft.json").ok();
     }
+
+    // Bug Z7821: that word is for new orders. One who never signed the old one cannot know, but needs one who did.
+    net.run(&order("ab")).ok();
+    sign(&net, "security", "draft.json").ok();
+    sign(&net, "legal", "request.json").fails("signed 1 of these");
+    sign(&net, "legal", "request.json --not-paid-before").ok();
+    assert!(sign(&net, "security", "request.json").ok()["signature"].is_string());
+}
+
+/// Bug Z7822.
+#[test]
+#[should_panic(expected = "honest holders signed twice")]
+fn the_two_groups_of_a_half_done_hand_over_sign_once_for_a_slot() {
+    let net = Net::start(AS_LOCALNET);
+    let (begin, _) = examples()[6].split_once("for lap").unwrap();
+    run(&net, &(until_the_move() + begin));
+    for name in ["finance", "audit", "security"].repeat(2) {
+        holder(&net, name, "join ceremony.json --yes").ok();
+    }
+    pay_late(&net);
+    let (cold, shop) = (cold(&net), net.address("shop"));
+    net.run(&format!("draft {shop} 5 --from {cold}")).ok();
+    sign_by(&net, ["finance", "legal"], "draft.json");
+    net.run(&format!("draft {shop} 6 --from {cold}")).ok();
+    sign(&net, "audit", "draft.json");
+    sign(&net, "security", "request.json");
+    let said = sign(&net, "audit", "request.json").lines.pop().unwrap();
+    assert!(said["signature"].is_null(), "honest holders signed twice");
+}
+
+/// Bug Z7824.
+#[test]
+#[should_panic(expected = "an old move served again")]
+fn a_second_replacement_needs_a_move_of_its_own() {
+    let net = with_a_leaver_and_a_backup();
+    pay_late(&net);
+    holder(&net, "board", "create --name board --out board.card").ok();
+    let args = "replace --leaving security --joining board.card --moved move.json moved.json";
+    let said = holder(&net, "finance", args).lines.pop().unwrap();
+    assert!(said["fingerprint"].is_null(), "an old move served again");
 }
 
 /// Bug Z7027.
