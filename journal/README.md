@@ -338,6 +338,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../ch
 | [Reading the lineups' code](runs/reading-the-lineups-code.md) | A second reader's four finds in version 2, and a verdict on each departure from the design. |
 | [Reviewing the speed work](runs/reviewing-the-speed-work.md) | A second reader's verdict on the signature kernel, the rules' changes and compact reads. |
 | [A second reading of the speed work](runs/second-reading-of-the-speed-work.md) | Verdicts on 0.4.0's quiet reads, votes from the log's thread, pauses and signatures, with three finds. |
+| [Hunting in `7632d766`](runs/hunting-in-7632d766.md) | Three testers, a record checked against the promises, six attacks on the fixes, and the leads that are left. |
 | [Second readings of 0.4.0](runs/second-readings-of-0.4.0.md) | Verdicts on forged checkpoints, seals, a paying opening, four proofs, the share of finishing, and changed tests. |
 | [Reading the changes to rosters and lives](runs/reading-the-changes-to-rosters-and-lives.md) | A fork of rosters with one clock set back, and verdicts on floors, successions, four arguments and changed tests. |
 | [Besieging checkpoints](runs/besieging-checkpoints.md) | A tester's five finds in small proofs and parcels, and what held of private snapshots and beside 0.2.0. |
