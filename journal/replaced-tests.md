@@ -2424,3 +2424,11 @@ A model that made none of the changes from `a6938b28` to `a5129076` judged them.
 | The deleted script of Z7048, which had no entry | Weaker: two real users became one user's check of mode bits |
 
 Nobody has judged this later change, in "Doubt a draft's old order, and let a move outlast a new key": `no_order_is_paid_again_after_a_new_founding_…` demanded that a holder sign its own old order once the file existed, which is Z7821. It now asks that of a new order, and demands a refusal of the old.
+
+## Verdicts on the last changes up to `3c5dc60c`
+
+A model that made none of them read the hunks.
+
+- **Weaker, since [their fix was taken out](bugs/Z7810-a-laggard-stops-at-its-share.md):** `a_stranger_cannot_fill_two_validators` and `a_liars_feed_cannot_fill_two_…` are expected to fail, as the first was in 0.3.0.
+- **Weaker on progress:** `cancelling_a_row_…`, whose cancel now succeeds only once the later row is paid. `…stuck_marking_…` is slightly weaker, since either process may succeed first.
+- The rest are as strict, or stricter.

@@ -57,3 +57,5 @@ The option that lost above believed one validator's lock. Here a shown lock only
 **What is left.** A rival that first comes after the spell, while holders that have their peers are still slow: no status says how old a validator's locks are. Senders beyond 1,024 at once. And a lock that only `f` hold.
 
 `a_restart_does_not_free_a_slot_that_its_holders_cannot_finish` was expected to fail, and now passes unchanged. The four tests after it cover retries, stranded holders, a rival later in the run, and a liar. `a_late_rival_waits_for_holders_that_are_only_slow` is expected to fail. No test has a later lane.
+
+**A second reader,** a model, accepted the inquiries, with flaws that it only read. Their 32 places are not shared fairly, and an answer after 3 s is dropped, so a locked transfer can wait 30 s. In a later lane, holders of the very transfer can count as opposing it, and a list that is cut short can hide a rival.

@@ -26,4 +26,4 @@ For the first 10 s after its anchor dies, a validator answers no survey, where t
 
 `a_slow_anchor_stops_no_restart`, in [`traps/silences.rs`](../../crates/sim/tests/traps/silences.rs), with the planted bug `a-slow-anchor-is-down`. The finder's scripts now pay: at 2.5 s and 4 s, after a restart of a database, and after a lost disk among six. A slow disk was not run.
 
-[Z7791](Z7791-a-dead-anchor-answers-no-survey.md) has since made those 10 s 7.
+Those 10 s brought [Z7791](Z7791-a-dead-anchor-answers-no-survey.md).

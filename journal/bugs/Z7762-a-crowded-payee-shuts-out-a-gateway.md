@@ -14,4 +14,6 @@ We had guessed that this needed a new reason for a refusal. It does not: gateway
 **What it cost.** Locks that are dormant when they are counted, and funded later, escape the limit.
 
 **The tests** are `a_batch_that_pays_a_crowded_payee_…` and `locks_that_can_never_settle_crowd_nobody`, in [`abandoning.rs`](../../crates/sim/tests/traps/abandoning.rs).
-The tester's two scripts no longer show it, and its flood left the shop's slowest read at 1.2 s. Nobody else has read or attacked this fix.
+The tester's two scripts no longer show it, and its flood left the shop's slowest read at 1.2 s. Nobody has attacked this fix.
+
+**A second reader,** a model, found that it breaks no rule of safety. But refused runs keep their places at the gateway, which holds up that client's other payments, and a gateway may count honest refusers as obstructing.

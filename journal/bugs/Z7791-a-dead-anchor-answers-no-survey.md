@@ -8,6 +8,8 @@
 
 **Cause.** The rules called an anchor down after 10 s, and only then answered surveys. The driver turns callers away after 10 s too, so the two raced.
 
-**The fix.** The rules wait 7 s. **The cost:** a validator whose every round takes longer answers as one that doubts.
+**The fix.** The driver waits 13 s. We first had the rules wait 7 s, and `a_slow_anchor_stops_no_restart` then failed, since an answer can wait for two slow rounds.
+
+**The cost.** Callers of a validator whose anchor has failed try its standby 3 s later.
 
 **The test** is an assertion beside `SHUT_AFTER`, in [`anchor.rs`](../../crates/node/src/anchor.rs), which does not compile with the old figure. No test in CI plays the race.

@@ -27,8 +27,8 @@ use tokio::runtime::{self, Runtime};
 /// How long after a failure a request is sent again.
 const RETRY: Duration = Duration::from_millis(100);
 
-/// How long the anchor may fail before callers are turned away. A standby needs longer to take over and vote.
-const SHUT_AFTER: Duration = Duration::from_secs(10);
+/// How long the anchor may fail before callers are turned away.
+const SHUT_AFTER: Duration = Duration::from_secs(13);
 
 // Bug Z7791. Paused peers wait for its answers to their surveys, which leave only once the rules call the anchor down.
 const _: () = assert!(ANCHOR_DOWN_AFTER.0 + 2_000 < SHUT_AFTER.as_millis() as u64);
