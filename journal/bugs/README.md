@@ -1073,7 +1073,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z7624](Z7624-a-deposit-link-after-a-reference.md) | 3 | After `pay --reference`, that deposit link is refused for the same amount | Fixed |
 | [Z7560](Z7560-a-share-that-never-ends.md) | 2 | Finishing's share keeps a flood waiting for over 30 s | Fixed |
 | [Z7561](Z7561-a-slow-clock-reopens-a-turn.md) | 2 | A clock that goes back can let two drafts become final | Open |
-| [Z7791](Z7791-a-dead-anchor-answers-no-survey.md) | 2 | A validator whose anchor dies shuts its port before it answers a survey | Fixed |
+| [Z7791](Z7791-a-dead-anchor-answers-no-survey.md) | 2 | A validator whose anchor dies shuts its port before it answers a survey | Partly fixed |
 | [Z7790](Z7790-a-spell-on-0.3.0-keeps-a-witness-dark.md) | 1 | After a spell on 0.3.0, a peer that was dark before it still counts as dark | Open |
 | [Z7792](Z7792-a-standing-word-excuses-every-witness.md) | 3 | Snapshots that are taken while an operator's word stands can spend twice | Open |
 | [Z7760](Z7760-a-lost-disk-ends-a-shunning.md) | 3 | An empty disk with a stale folder ends the shunning of a key that is in office | Open |

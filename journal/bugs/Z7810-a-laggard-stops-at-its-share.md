@@ -11,4 +11,4 @@ A narrow link also passed for isolation, and made catching up two to three times
 
 **The fix** takes the rule out. It ended only one way to Z10, which needs a liar, and that liar's feed is another. This took only faults that the brief promises to bear. It is the third limit on news to fall on honest recovery.
 
-**The cost** is that Z10 is open as it was found. No test in CI plays this laggard.
+**The cost** is that Z10 is open as it was found. The tester's two scripts no longer show the bug. No test in CI plays this laggard.
