@@ -27,3 +27,5 @@ One more question to a validator, for each crashed transfer that takes over Δ. 
 ## Tests
 
 `a_crashed_transfer_is_sent_again_if_its_only_holder_loses_its_disk` in `crates/lab/tests/scenario.rs`.
+
+That test failed once on `19f462ff`: four lost transfers were never sent again. By reading, the load asked a holder only every Δ / 4, and a recovery that needs no grace can now be shorter than that. It now asks every Δ / 30.

@@ -115,7 +115,8 @@ async fn recovers(inquiry: &impl Inquiry, id: ValidatorId, delay: Duration) -> b
             Some(Phase::Joining) => (long_silent, heard_at) = (None, Instant::now()),
             Some(phase) => return phase == Phase::Recovering,
         }
-        sleep(delay / 4).await;
+        // A recovery that needs no grace can end within a second.
+        sleep(delay / 30).await;
     }
 }
 
